@@ -1,11 +1,13 @@
 //! What one node knows of the cluster's metadata.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use asterism_envelope::EnvelopeSecret;
+use asterism_envelope::{EnvelopeKey, EnvelopeSecret};
 use asterism_protocol::{Epoch, Metric, MetricId, PublicKeyBytes};
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
 use crate::{ClusterSettings, EpochVector, MetricRecord, NodeHealth, NodeId};
 
@@ -90,6 +92,24 @@ impl EpochView {
     /// Returns the key that opens the epoch's envelopes.
     pub fn derive_envelope_secret(&self) -> EnvelopeSecret {
         EnvelopeSecret::derive(&derive_envelope_key_material(&self.hash_key))
+    }
+
+    /// Returns the public key of the epoch with `hash_key`. Each poll of each relay needs it for
+    /// several epochs, so it is cached, under a digest that keeps no secret past the epoch's close.
+    pub fn get_envelope_key(hash_key: &[u8; 32]) -> EnvelopeKey {
+        const MAX_KEY_COUNT: usize = 4096;
+        thread_local! {
+            static KEYS: RefCell<BTreeMap<[u8; 32], EnvelopeKey>> = RefCell::default();
+        }
+        let digest = Sha256::new_with_prefix("asterism envelope key cache").chain_update(hash_key);
+        KEYS.with_borrow_mut(|keys| {
+            if keys.len() > MAX_KEY_COUNT {
+                keys.clear();
+            }
+            *keys.entry(digest.finalize().into()).or_insert_with(|| {
+                EnvelopeSecret::derive(&derive_envelope_key_material(hash_key)).to_public_key()
+            })
+        })
     }
 }
 

@@ -51,9 +51,9 @@ use crate::metrics::CollectorMetrics;
 use crate::public_keys::RandomnessPoller;
 use crate::server::dispatch::Dispatcher;
 use crate::server::gateway::Gateway;
-use crate::server::mixing::load_signing_keys;
-pub use crate::server::mixing::read_verification_key;
 use crate::server::senders::Senders;
+use crate::server::signer::Signer;
+pub use crate::server::signer::read_verification_key;
 
 /// Binds the listener and serves until `shutdown` is cancelled.
 ///
@@ -70,9 +70,7 @@ pub fn start_collector(
         .as_deref()
         .map(Gateway::load)
         .transpose()?;
-    if config.signing_key_path.exists() {
-        load_signing_keys(&config.signing_key_path)?;
-    }
+    let signer = Signer::watch_keys(&config.signing_key_path)?;
     // `admission` leaves this quarter free of large bodies.
     let buffer_memory_bytes = (config.request_memory_mib << 20) / 4;
     let limits = ServerLimits::for_clients(config.max_connections, buffer_memory_bytes);
@@ -116,6 +114,7 @@ pub fn start_collector(
         catalog,
         gateway,
         senders,
+        signer,
     });
     let dispatcher = Dispatcher::start(collector, pool.workers.clone(), limits, &shutdown)
         .map_err(CollectorError::Thread)?;
@@ -235,4 +234,5 @@ struct Collector {
     catalog: Arc<SharedCatalog>,
     gateway: Option<Gateway>,
     senders: Senders,
+    signer: Signer,
 }

@@ -3,13 +3,8 @@
 //! A batch has one verdict. A status for each envelope would tell the relay, which knows who sent
 //! it, whether it is padding or which metric it holds.
 
-use std::path::Path;
-
 use asterism_cluster_api::{BATCH_REVISION_TIMEOUT, Cause, CauseCode, Refusal};
-use asterism_envelope::{
-    BatchQuery, DeliveryResult, MAX_SIGNATURE_COUNT, RelaySync, SigningKey, TIME_HEADER,
-    VERDICT_HEADER, VerificationKey,
-};
+use asterism_envelope::{BatchQuery, DeliveryResult, RelaySync, TIME_HEADER, VERDICT_HEADER};
 use asterism_http::{
     OCTET_STREAM, Problem, Request, Response, StatusCode, build_empty_response, build_response,
     read_body,
@@ -19,37 +14,13 @@ use bytes::Bytes;
 use hyper::body::Body;
 use hyper::header::HeaderValue;
 
+use crate::Collector;
 use crate::ingest::admission::AdmittedBody;
 use crate::ingest::catalog::ReportSource;
 use crate::ingest::opening::Opening;
-use crate::key_file::read_seed_file;
 use crate::rejection::Rejection;
 use crate::server::envelopes::EnvelopeOpener;
 use crate::server::senders::Sender;
-use crate::{Collector, CollectorError};
-
-/// Returns the keys that sign the configuration.
-pub(crate) fn load_signing_keys(path: &Path) -> Result<Vec<SigningKey>, CollectorError> {
-    let seeds = read_seed_file(path).and_then(|seeds| match seeds.len() {
-        count if count > MAX_SIGNATURE_COUNT => Err(format!(
-            "it has {count} keys, expected at most {MAX_SIGNATURE_COUNT}"
-        )),
-        _ => Ok(seeds),
-    });
-    let seeds = seeds.map_err(|reason| CollectorError::SigningKey {
-        path: path.to_owned(),
-        reason,
-    })?;
-    Ok(seeds
-        .iter()
-        .map(|entry| SigningKey::from_seed(&entry.seed))
-        .collect())
-}
-
-/// Returns the public key of the first key in a file for [`signing_key_path`](crate::CollectorConfig).
-pub fn read_verification_key(path: &Path) -> Result<VerificationKey, CollectorError> {
-    Ok(load_signing_keys(path)?[0].to_verification_key())
-}
 
 const UPGRADE_STEP: &str =
     "a relay of release 0.3.0 or earlier must be upgraded, with its data directory";
@@ -117,22 +88,18 @@ impl Collector {
             return Ok(self.reject_request("relay_sync", &problem));
         }
         self.check_ready()?;
-        // Each relay asks once per second, so reading the file each time costs little, and a
-        // rotation needs no restart.
-        let path = self.context.config.signing_key_path.clone();
-        let load_keys = move || load_signing_keys(&path);
-        let result = self.context.runtime.spawn_blocking(load_keys).await;
-        let signing_keys = result.ok().and_then(Result::ok);
+        let verification_keys = self.signer.list_verification_keys();
         if sender == Sender::Relay {
             // The relays' cached documents hide the failure until the end of the next epoch.
             let message = "A collector cannot load the file of collector.signing_key_path";
-            let cause = (signing_keys.is_none())
+            let cause = (verification_keys.is_empty())
                 .then(|| Cause::new(CauseCode::SigningKeyUnusable, message));
             (self.context.cluster).report_causes("signing_key", Vec::from_iter(cause));
         }
-        let signing_keys = signing_keys.ok_or(Rejection::NoSigningKey)?;
-        let verification_keys = signing_keys.iter().map(SigningKey::to_verification_key);
-        (self.context.cluster).report_verification_keys(verification_keys.collect());
+        if verification_keys.is_empty() {
+            return Err(Rejection::NoSigningKey);
+        }
+        (self.context.cluster).report_verification_keys(verification_keys);
         let time = self.context.cluster.fetch_time().await;
         let time = time.ok_or(Refusal::NotReady)?;
         let configuration = self
@@ -140,7 +107,8 @@ impl Collector {
             .get_snapshot()
             .view()
             .build_configuration(time, epoch, max_slot)?;
-        let mut response = build_response(OCTET_STREAM, configuration.sign(&signing_keys));
+        let document = self.signer.sign_configuration(configuration);
+        let mut response = build_response(OCTET_STREAM, document.ok_or(Rejection::NoSigningKey)?);
         response
             .headers_mut()
             .insert(TIME_HEADER, time.wall_ms.into());

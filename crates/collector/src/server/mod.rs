@@ -7,3 +7,4 @@ pub(crate) mod gateway;
 pub(crate) mod mixing;
 pub(crate) mod routes;
 pub(crate) mod senders;
+pub(crate) mod signer;

@@ -1,7 +1,7 @@
 //! The answer to a relay's report.
 
-use asterism_cluster_api::derive_envelope_key_material;
-use asterism_envelope::{EnvelopeSecret, RelayDirective, RelayEpochState, RelayRole, RelaySync};
+use asterism_cluster_api::EpochView;
+use asterism_envelope::{RelayDirective, RelayEpochState, RelayRole, RelaySync};
 
 use super::RelayTracker;
 use crate::metadata::Metadata;
@@ -35,8 +35,7 @@ impl Metadata {
             record.is_none_or(|record| !record.is_silent || record.stored_epochs.contains(epoch))
         });
         let open_epochs = known_keys.map(|(epoch, hash_key)| {
-            let material = derive_envelope_key_material(hash_key);
-            let key = EnvelopeSecret::derive(&material).to_public_key();
+            let key = EpochView::get_envelope_key(hash_key);
             match self.is_draining(epoch) {
                 true => (epoch, RelayEpochState::Draining(key)),
                 false => (epoch, RelayEpochState::Open(key)),
