@@ -2,7 +2,7 @@
 //! other copies are still intact. The node state needs no scrub, because it is rewritten every 10 s
 //! and for each request.
 //!
-//! A periodic pass runs one step per tick. A requested pass runs its steps without a delay.
+//! A periodic pass runs one step per tick, and the next waits in proportion to its size. A requested pass runs its steps without a delay.
 
 use std::collections::BTreeSet;
 
@@ -20,12 +20,20 @@ use crate::replica::ReplicaSet;
 use crate::state_file::StateFile;
 use crate::time::Interval;
 
+/// Each full step of a pass delays the next pass by this time, up to [`MAX_PASS_INTERVAL_MS`].
+/// Otherwise a node would read its data many times for each time that it writes it.
+const PASS_INTERVAL_MS_PER_STEP: u64 = 2000;
+const MAX_PASS_INTERVAL_MS: u64 = 3_600_000;
+
 #[derive(Default)]
 pub(crate) struct Scrubber {
     /// The rest of the current pass, last first.
     remaining: Vec<ScrubStep>,
     is_running: bool,
     pass_interval: Interval,
+    pass_start_ms: u64,
+    /// The steps of the last pass that did not reach the end of their file.
+    full_step_count: u64,
     /// The logs that still have a damaged segment, and would lose their replicas at a start.
     damaged_logs: BTreeSet<LogId>,
     pub requests: ScrubRequests,
@@ -53,12 +61,16 @@ impl Scrubber {
         if self.is_running {
             return;
         }
+        let interval_ms =
+            MAX_PASS_INTERVAL_MS.min(self.full_step_count * PASS_INTERVAL_MS_PER_STEP);
         if self.requests.poll_pass()
             || self.remaining.is_empty()
+                && context.now_ms() >= self.pass_start_ms + interval_ms
                 && self
                     .pass_interval
                     .poll_due(context.now_ms(), context.tuning.scrub_interval_ms)
         {
+            (self.pass_start_ms, self.full_step_count) = (context.now_ms(), 0);
             let unreadable_results = results.unreadable_results().iter().copied();
             let result_files = results
                 .iterate_stored()
@@ -97,9 +109,11 @@ impl Scrubber {
         self.is_running = false;
         let mut failure = None;
         match (result, step.target) {
-            (Ok(offset), _) => self
-                .remaining
-                .extend(offset.map(|offset| ScrubStep { offset, ..step })),
+            (Ok(None), _) => {}
+            (Ok(Some(offset)), _) => {
+                self.full_step_count += 1;
+                self.remaining.push(ScrubStep { offset, ..step });
+            }
             (Err(error), ScrubTarget::File(owner @ FileOwner::Result(_))) => {
                 failure = Some((owner, error));
             }
