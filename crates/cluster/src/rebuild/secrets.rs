@@ -53,10 +53,12 @@ struct SecretStream {
     /// By shard, the number of secrets that are in the log.
     logged_counts: BTreeMap<ShardId, u64>,
     next_commit_ms: u64,
-    /// The shards that are left in this round. The last is being read or written.
+    /// The shards that are left in this round. The last is being read.
     due_shards: Vec<ShardId>,
-    /// The page of `next_id`. It is repeated after a failure, because the object may exist.
-    page: Option<SecretPage>,
+    /// The content of `next_id`.
+    pages: BTreeMap<ShardId, SecretPage>,
+    /// True from the first attempt to write them. They are then fixed, because the object may exist.
+    is_writing: bool,
     is_busy: bool,
 }
 
@@ -78,7 +80,10 @@ impl SecretWriter {
                     .or_insert_with(|| SecretStream::new(context, epoch, record.generation));
                 let count = stream.logged_counts.entry(shard).or_default();
                 *count = record.get_secret_count(shard).max(*count);
-                if row_count > *count && !stream.due_shards.contains(&shard) {
+                if row_count > *count
+                    && !stream.due_shards.contains(&shard)
+                    && !stream.pages.contains_key(&shard)
+                {
                     stream.due_shards.insert(0, shard);
                 }
             }
@@ -99,11 +104,11 @@ impl SecretWriter {
         let Some(stream) = self.finish_call(id) else {
             return;
         };
-        match response {
-            Response::Shard(ShardResponse::Secrets(page)) if !page.secrets.is_empty() => {
-                stream.page = Some(page);
-            }
-            _ => drop(stream.due_shards.pop()),
+        if let Some(shard) = stream.due_shards.pop()
+            && let Response::Shard(ShardResponse::Secrets(page)) = response
+            && !page.secrets.is_empty()
+        {
+            stream.pages.insert(shard, page);
         }
         stream.advance(context, inputs);
     }
@@ -117,13 +122,15 @@ impl SecretWriter {
     ) {
         if let Some(stream) = self.finish_call(id)
             && result.is_ok()
-            && let Some((page, &shard)) = stream.page.take().zip(stream.due_shards.last())
         {
-            stream.logged_counts.insert(shard, page.next_cursor);
-            stream.next_id.sequence += 1;
-            if page.secrets.len() < PAGE_BYTES as usize {
-                stream.due_shards.pop();
+            for (shard, page) in std::mem::take(&mut stream.pages) {
+                stream.logged_counts.insert(shard, page.next_cursor);
+                if page.secrets.len() >= PAGE_BYTES as usize {
+                    stream.due_shards.push(shard);
+                }
             }
+            stream.next_id.sequence += 1;
+            stream.is_writing = false;
             stream.advance(context, inputs);
         }
     }
@@ -152,7 +159,8 @@ impl SecretStream {
             logged_counts: BTreeMap::new(),
             next_commit_ms: context.now_ms() + COMMIT_INTERVAL_MS,
             due_shards: Vec::new(),
-            page: None,
+            pages: BTreeMap::new(),
+            is_writing: false,
             is_busy: false,
         }
     }
@@ -163,13 +171,21 @@ impl SecretStream {
     }
 
     fn advance(&mut self, context: &mut Context, inputs: &RebuildInputs) {
-        let state = self.get_record(inputs).zip(self.due_shards.last());
-        let Some((record, &shard)) = state.filter(|_| !self.is_busy) else {
+        let has_work = !self.due_shards.is_empty() || !self.pages.is_empty();
+        let Some(record) = self
+            .get_record(inputs)
+            .filter(|_| has_work && !self.is_busy)
+        else {
             return;
         };
         self.is_busy = true;
         let (id, epoch_key) = (self.next_id, record.hash_key);
-        let Some(page) = self.page.clone() else {
+        let secrets = Vec::from_iter(self.pages.values().map(|page| page.secrets.clone()));
+        // The shards share an object, which costs far more than a few secrets.
+        if let Some(&shard) = self.due_shards.last()
+            && !self.is_writing
+            && secrets.iter().map(Bytes::len).sum::<usize>() < PAGE_BYTES as usize
+        {
             let query = ShardQuery::Secrets {
                 cursor: self.logged_counts[&shard],
                 max_bytes: PAGE_BYTES,
@@ -180,7 +196,8 @@ impl SecretStream {
                 Request::ReadShard(id.epoch, shard, query),
                 continuation,
             );
-        };
+        }
+        self.is_writing = true;
         let header = ObjectHeader {
             id,
             metric_count: 0,
@@ -188,7 +205,7 @@ impl SecretStream {
         };
         let create_request = move || {
             let mut frames = Vec::new();
-            for frame in page.secrets.chunks(FRAME_BYTES) {
+            for frame in secrets.concat().chunks(FRAME_BYTES) {
                 append_to_batch(&mut frames, frame);
             }
             StoreRequest::Create {
