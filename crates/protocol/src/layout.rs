@@ -111,6 +111,12 @@ impl LayerFormat {
         self.layout
     }
 
+    /// Returns the number of possible values, unless the value field holds text.
+    #[inline]
+    pub fn label_count(&self) -> Option<usize> {
+        self.labels.as_deref().map(<[String]>::len)
+    }
+
     /// Returns the size of a layer without its inner layers.
     #[inline]
     pub(crate) fn own_size_bytes(&self) -> usize {

@@ -52,7 +52,7 @@ impl Deduplicator {
             if let Some(message) = layer {
                 state.withheld_layers[usize::from(destination.0)].push_layer(
                     self.router
-                        .select_group_shard(&message.group, message.prefix),
+                        .select_group_shard(&message.group, message.prefix, &state.metrics),
                     payload.slice_ref(message.encoded),
                 );
             }

@@ -51,6 +51,11 @@ impl ShardIdentity {
         self.version >= FormatVersion::V4
     }
 
+    /// Returns whether the subtrees of a metric with many labels start at a lower depth.
+    pub(crate) fn has_subtrees_by_labels(&self) -> bool {
+        self.version >= FormatVersion::V5
+    }
+
     /// Returns whether the metrics get equal parts of the work of retries.
     pub(crate) fn has_fair_retries(&self) -> bool {
         self.version >= FormatVersion::V4

@@ -3,6 +3,7 @@
 //! Any shard accepts any report, so the division affects only cost: a layer that enters at the shard
 //! of its group is logged once instead of twice. See `journal/sealed-layer-routing.md`.
 
+use asterism_protocol::Metric;
 use bytes::Bytes;
 
 use crate::codec::Reader;
@@ -16,6 +17,7 @@ use crate::{ShardId, ShardIdentity};
 pub fn split_intake(
     intake: &[u8],
     identity: &ShardIdentity,
+    metrics: &[Metric],
     min_part_bytes: usize,
 ) -> Option<Vec<(ShardId, Bytes)>> {
     let shard_count = usize::from(identity.shard_count);
@@ -28,7 +30,9 @@ pub fn split_intake(
     while !reader.is_empty() {
         let unread = reader.0;
         let owner = match IntakeReport::read_with_layer(&mut reader)? {
-            (_, Some(message)) => router.select_group_shard(&message.group, message.prefix),
+            (_, Some(message)) => {
+                router.select_group_shard(&message.group, message.prefix, metrics)
+            }
             (report, None) => router.select_shard(&report.id()),
         };
         parts[usize::from(owner.0)].push(&unread[..unread.len() - reader.0.len()]);

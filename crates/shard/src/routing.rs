@@ -2,7 +2,7 @@
 
 use std::hash::Hasher;
 
-use asterism_protocol::Tag;
+use asterism_protocol::{Metric, Tag};
 use asterism_sealed_store::GroupKey;
 use serde::{Deserialize, Serialize};
 use siphasher::sip128::SipHasher13;
@@ -24,16 +24,24 @@ pub(crate) struct Router {
     pub local_shard: ShardId,
     shard_count: u64,
     /// At this depth, even attributes of two values each give more prefixes than there are shards.
-    subtree_depth: u8,
+    max_subtree_depth: u8,
+    /// Subtrees start at the first depth with this many prefixes. It grows faster than the shard
+    /// count, because labels are not equally common, and a large cluster has each shard on few nodes.
+    min_prefix_count: usize,
     group_hasher: SipHasher13,
 }
 
 impl Router {
     pub fn new(identity: &ShardIdentity) -> Self {
+        let shard_count = usize::from(identity.shard_count);
         Self {
             local_shard: identity.shard,
             shard_count: identity.shard_count.into(),
-            subtree_depth: (u16::BITS - identity.shard_count.leading_zeros()) as u8,
+            max_subtree_depth: (u16::BITS - identity.shard_count.leading_zeros()) as u8,
+            min_prefix_count: match identity.has_subtrees_by_labels() {
+                true => shard_count.max(shard_count * shard_count / 8),
+                false => usize::MAX,
+            },
             group_hasher: SipHasher13::new_with_key(&derive_subkey(
                 &identity.hash_key,
                 "group key",
@@ -59,17 +67,38 @@ impl Router {
     }
 
     /// Returns the owner of `group`, whose enclosing values are `prefix`. All groups under a prefix of
-    /// `subtree_depth` values share a shard, so that their reveals log no inner layer again. See
+    /// the subtree depth share a shard, so that their reveals log no inner layer again. See
     /// `journal/subtree-routing.md`.
     #[inline]
-    pub fn select_group_shard(&self, group: &TagGroupId, prefix: &[u8]) -> ShardId {
-        if group.layer_index < self.subtree_depth {
+    pub fn select_group_shard(
+        &self,
+        group: &TagGroupId,
+        prefix: &[u8],
+        metrics: &[Metric],
+    ) -> ShardId {
+        let subtree_depth = self.find_subtree_depth(metrics.get(group.metric_index as usize));
+        if group.layer_index < subtree_depth {
             return self.select_shard(&self.hash_group(group).0);
         }
         let mut hasher = self.group_hasher;
         hasher.write_u64(group.metric_index.into());
-        hasher.write(row_key::truncate_values(prefix, self.subtree_depth));
+        hasher.write(row_key::truncate_values(prefix, subtree_depth));
         self.select_shard(&hasher.finish().to_le_bytes())
+    }
+
+    #[inline]
+    fn find_subtree_depth(&self, metric: Option<&Metric>) -> u8 {
+        /// Nothing is known of the values of text.
+        const TEXT_VALUE_COUNT: usize = 2;
+        let mut prefix_count = 1_usize;
+        let mut depths =
+            (1..self.max_subtree_depth).zip(metric.map_or(&[][..], Metric::layer_formats));
+        let found = depths.find(|(_, format)| {
+            let value_count = format.label_count().unwrap_or(TEXT_VALUE_COUNT);
+            prefix_count = prefix_count.saturating_mul(value_count);
+            prefix_count > self.min_prefix_count
+        });
+        found.map_or(self.max_subtree_depth, |(depth, _)| depth)
     }
 
     /// Returns the number of the local row at `row_index`.
@@ -91,15 +120,26 @@ impl Router {
 mod tests {
     use std::collections::BTreeSet;
 
-    use asterism_protocol::Epoch;
+    use asterism_protocol::{Attribute, Epoch};
+    use asterism_storage::FormatVersion;
 
     use super::*;
 
+    fn create_metric(create_attribute: impl Fn(&str) -> Attribute) -> Metric {
+        let names = ["a", "b", "c", "d", "e", "f"];
+        Metric::new("m", 2, names.map(create_attribute).into()).unwrap()
+    }
+
     /// Returns the number of shards that own 200 groups at `layer_index` with distinct tags, whose
     /// values differ from index `first_distinct_index` on.
-    fn count_owners(shard_count: u16, layer_index: u8, first_distinct_index: u8) -> usize {
+    fn count_owners(
+        (version, metric): (FormatVersion, &Metric),
+        shard_count: u16,
+        layer_index: u8,
+        first_distinct_index: u8,
+    ) -> usize {
         let router = Router::new(&ShardIdentity {
-            version: asterism_storage::FormatVersion::CURRENT,
+            version,
             epoch: Epoch::new(0),
             shard: ShardId(0),
             shard_count,
@@ -120,17 +160,34 @@ mod tests {
                 tag: Tag([number; 16]),
                 ..TagGroupId::default()
             };
-            router.select_group_shard(&group, &prefix)
+            router.select_group_shard(&group, &prefix, std::slice::from_ref(metric))
         };
         BTreeSet::from_iter((0..200).map(select_owner)).len()
     }
 
     #[test]
     fn only_groups_under_one_long_prefix_share_a_shard() {
-        assert_eq!(count_owners(6, 2, 2), 6);
-        assert_eq!(count_owners(6, 5, 2), 6);
-        assert_eq!(count_owners(6, 3, 3), 1);
-        assert_eq!(count_owners(6, 5, 3), 1);
-        assert_eq!(count_owners(12, 5, 3), 12);
+        let rules = (
+            FormatVersion::CURRENT,
+            &create_metric(|name| Attribute::new(name, 3)),
+        );
+        assert_eq!(count_owners(rules, 6, 2, 2), 6);
+        assert_eq!(count_owners(rules, 6, 5, 2), 6);
+        assert_eq!(count_owners(rules, 6, 3, 3), 1);
+        assert_eq!(count_owners(rules, 6, 5, 3), 1);
+        assert_eq!(count_owners(rules, 12, 5, 3), 12);
+    }
+
+    #[test]
+    fn subtrees_of_many_labels_start_earlier_except_in_an_epoch_of_an_earlier_release() {
+        let labels = ["0", "1", "2", "3", "4", "5", "6", "7"];
+        let metric = &create_metric(|name| Attribute::from_values(name, labels));
+        let rules = (FormatVersion::CURRENT, metric);
+        assert_eq!(count_owners(rules, 6, 0, 0), 6);
+        assert_eq!(count_owners(rules, 6, 1, 0), 6);
+        assert_eq!(count_owners(rules, 6, 1, 1), 1);
+        assert_eq!(count_owners(rules, 12, 5, 1), 12);
+        assert_eq!(count_owners(rules, 12, 5, 2), 1);
+        assert_eq!(count_owners((FormatVersion::V4, metric), 6, 5, 2), 6);
     }
 }

@@ -90,7 +90,7 @@ pub fn split_secrets(
     let mut reader = Reader(secrets);
     while !reader.is_empty() {
         let secret = Secret::read(&mut reader, &indexes)?;
-        let owner = router.select_group_shard(&secret.group, secret.prefix);
+        let owner = router.select_group_shard(&secret.group, secret.prefix, metrics);
         secret.write(metrics, parts.entry(owner).or_default());
     }
     let parts = parts.into_iter();

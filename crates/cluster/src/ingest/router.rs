@@ -184,7 +184,12 @@ impl IntakeRouter {
     ) -> Vec<(Option<ShardId>, Bytes)> {
         let parts = inputs.sync.metadata().and_then(|metadata| {
             let identity = metadata.get_shard_identity(epoch, ShardId(0))?;
-            split_intake(&intake, &identity, min_part_bytes as usize)
+            split_intake(
+                &intake,
+                &identity,
+                &metadata.metrics,
+                min_part_bytes as usize,
+            )
         });
         match parts {
             Some(parts) => parts

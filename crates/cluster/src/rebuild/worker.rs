@@ -179,13 +179,14 @@ impl Worker {
         let metadata = task.get_record(inputs).map(|(metadata, _)| metadata);
         let identity =
             metadata.and_then(|own| own.get_shard_identity(task.assignment.epoch, ShardId(0)));
-        let Some((output, identity)) = output.zip(identity) else {
+        let (Some(output), Some(identity), Some(metadata)) = (output, identity, metadata) else {
             return self.fail_task(context, task_id);
         };
         task.report.has_damage |= output.has_damage;
         let parts = split_intake(
             &output.intake,
             &identity,
+            &metadata.metrics,
             context.tuning.intake_part_bytes as usize,
         );
         let parts = parts.map_or(vec![(None, output.intake)], |parts| {

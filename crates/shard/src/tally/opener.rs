@@ -72,9 +72,9 @@ impl LayerOpener {
                 context: &context,
                 layer: inner_layer,
             };
-            let destination = self
-                .router
-                .select_group_shard(&inner.get_group(), inner.prefix);
+            let destination =
+                self.router
+                    .select_group_shard(&inner.get_group(), inner.prefix, &state.metrics);
             inner.write_message(&mut state.channels.get_output(destination).layers);
         }
         state.counters.counted += u64::from(is_first_layer);

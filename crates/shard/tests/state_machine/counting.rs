@@ -214,9 +214,19 @@ fn split_intake_keeps_every_report_and_logs_each_sealed_layer_once() {
         fixture.append_layers(0, &layers);
     }
     let intake = fixture.collector.intake.take_payload();
-    assert!(split_intake(&intake, &identity, intake.len().div_ceil(4)).is_none());
-    assert!(split_intake(&intake[..intake.len() - 1], &identity, 0).is_none());
-    for (shard, part) in split_intake(&intake, &identity, intake.len() / 4 - 1).unwrap() {
+    assert!(
+        split_intake(
+            &intake,
+            &identity,
+            &fixture.metrics,
+            intake.len().div_ceil(4)
+        )
+        .is_none()
+    );
+    assert!(split_intake(&intake[..intake.len() - 1], &identity, &fixture.metrics, 0).is_none());
+    for (shard, part) in
+        split_intake(&intake, &identity, &fixture.metrics, intake.len() / 4 - 1).unwrap()
+    {
         fixture.shards.apply_intake(shard, part);
     }
     fixture.shards.run_until_idle();
