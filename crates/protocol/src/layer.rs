@@ -54,6 +54,23 @@ fn extend_share_digest(parent_digest: &[u8], share: &[u8]) -> [u8; SHARE_DIGEST_
     )
 }
 
+type ShareDigest = [u8; SHARE_DIGEST_SIZE_BYTES];
+
+/// Returns the digest of each number of enclosing layers that have no share.
+#[inline]
+fn get_shareless_digests(layout: Layout) -> &'static [ShareDigest; MAX_ATTRIBUTE_COUNT + 1] {
+    static DIGESTS: LazyLock<[[ShareDigest; MAX_ATTRIBUTE_COUNT + 1]; 2]> = LazyLock::new(|| {
+        [Layout::Standard, Layout::Compact].map(|layout| {
+            let mut digest = [0; SHARE_DIGEST_SIZE_BYTES];
+            std::array::from_fn(|_| {
+                let next = extend_share_digest(&digest, layout.encode_share(&Share::ABSENT));
+                std::mem::replace(&mut digest, next)
+            })
+        })
+    });
+    &DIGESTS[usize::from(layout == Layout::Compact)]
+}
+
 /// The data outside a layer that it authenticates: `header || parent_tag || parent_share_digest`.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct LayerContext(pub [u8; LAYER_CONTEXT_SIZE_BYTES]);
@@ -71,16 +88,7 @@ impl LayerContext {
     /// no share, as in most of a client's later reports.
     #[inline]
     pub fn get_shareless_digest(layer_index: usize) -> &'static [u8; SHARE_DIGEST_SIZE_BYTES] {
-        static DIGESTS: LazyLock<[[u8; SHARE_DIGEST_SIZE_BYTES]; MAX_ATTRIBUTE_COUNT]> =
-            LazyLock::new(|| {
-                let mut digest = [0; SHARE_DIGEST_SIZE_BYTES];
-                std::array::from_fn(|_| {
-                    let next =
-                        extend_share_digest(&digest, Layout::Compact.encode_share(&Share::ABSENT));
-                    std::mem::replace(&mut digest, next)
-                })
-            });
-        &DIGESTS[layer_index]
+        &get_shareless_digests(Layout::Compact)[layer_index]
     }
 
     /// Returns the tag of the enclosing layer, or [`Tag::ROOT`] at depth 1.
@@ -92,7 +100,15 @@ impl LayerContext {
     #[inline]
     pub(crate) fn build_aad(&self, layer: &[u8], layout: Layout) -> LayerAad {
         let share = &layer[TAG_SIZE_BYTES..layout.ciphertext_offset()];
-        let share_digest = extend_share_digest(&self.0[SHARE_DIGEST_OFFSET..], share);
+        let parent_digest = &self.0[SHARE_DIGEST_OFFSET..];
+        // Most layers of a client's later reports need no hash.
+        let known_pair = (share.iter().fold(0, |bits, byte| bits | byte) == 0)
+            .then(|| {
+                (get_shareless_digests(layout).windows(2)).find(|pair| pair[0] == parent_digest)
+            })
+            .flatten();
+        let share_digest =
+            known_pair.map_or_else(|| extend_share_digest(parent_digest, share), |pair| pair[1]);
 
         let mut aad = [0; AAD_SIZE_BYTES];
         aad[..SHARE_DIGEST_OFFSET].copy_from_slice(&self.0[..SHARE_DIGEST_OFFSET]);

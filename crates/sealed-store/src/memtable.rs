@@ -23,6 +23,8 @@ const REMOVED_FLAG: u8 = 2;
 const NO_OFFSET: u32 = u32::MAX;
 /// A key in a B-tree with half-full nodes.
 const TOMBSTONE_BYTES: usize = 32;
+/// From this size, the arena reserves its whole limit. Pages that are never written cost nothing.
+const FINAL_GROWTH_BYTES: usize = 256 << 10;
 /// The hardware prefetcher stops at page boundaries, so appends prefetch this far ahead.
 const APPEND_PREFETCH_BYTES: usize = 1024;
 /// The address of a record depends on the size of the previous one, so a scan prefetches too.
@@ -35,6 +37,8 @@ const PREFETCH_BATCH_COUNT: usize = 32;
 #[derive(Default)]
 pub(crate) struct Memtable {
     arena: Vec<u8>,
+    /// The largest size of `arena` so far, which is the part of its capacity that uses memory.
+    peak_arena_bytes: usize,
     /// The offset of each bucket's newest record. Buckets are in key order.
     chain_heads: Vec<u32>,
     /// Per record, `32-bit key prefix || offset`, which sorts much faster than whole keys.
@@ -80,7 +84,7 @@ impl Memtable {
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        self.get_used_bytes() + self.arena.capacity() - self.arena.len()
+        self.get_used_bytes() + self.peak_arena_bytes - self.arena.len()
             + size_of_val(&*self.chain_heads)
             + self.sort_keys.capacity() * size_of::<u64>()
     }
@@ -105,11 +109,14 @@ impl Memtable {
         }
         let entry_bytes = HEADER_BYTES + record.len();
         if self.arena.len() + entry_bytes > self.arena.capacity() {
-            // Each step copies the arena to new pages, so only those near the limit are small.
+            // Each step copies the arena to new pages, whose first use costs more than the inserts.
             let size_bytes = self.arena.len();
-            let growth_bytes = limit_bytes
-                .saturating_sub(size_bytes)
-                .clamp(size_bytes / 4, 7 * size_bytes);
+            let max_growth_bytes = match size_bytes {
+                ..FINAL_GROWTH_BYTES => 7 * size_bytes,
+                _ => usize::MAX,
+            };
+            let growth_bytes =
+                (limit_bytes.saturating_sub(size_bytes)).clamp(size_bytes / 4, max_growth_bytes);
             self.arena.reserve_exact(entry_bytes + growth_bytes);
         }
         let previous_offset = self.link_record(key, self.arena.len() as u32);
@@ -120,6 +127,7 @@ impl Memtable {
         header[SIZE_FIELD..].copy_from_slice(&(record.len() as u16).to_le_bytes());
         self.arena.extend_from_slice(&header);
         self.arena.extend_from_slice(record);
+        self.peak_arena_bytes = self.peak_arena_bytes.max(self.arena.len());
         let upcoming = APPEND_PREFETCH_BYTES..APPEND_PREFETCH_BYTES + entry_bytes;
         self.arena
             .spare_capacity_mut()
