@@ -13,6 +13,7 @@ use crate::calls::{Call, CallTable, Continuation};
 use crate::event::Action;
 use crate::ids::RaftGroupId;
 use crate::job::{Job, JobQueue, Task};
+use crate::latency_demand::LatencyDemand;
 use crate::message::{Caller, Message, Request, Response};
 use crate::metadata::{Loss, RebuildChange};
 use crate::store_calls::{StoreCall, StoreCallTable, StoreContinuation};
@@ -32,6 +33,7 @@ pub(crate) struct Context {
     /// Whether the driver has a store. Without one, each request to it fails.
     pub has_report_log: bool,
     pub counters: Counters,
+    pub latency_demand: LatencyDemand,
     pub calls: CallTable,
     pub store_calls: StoreCallTable,
     pub actions: VecDeque<Action>,
@@ -77,6 +79,7 @@ impl Context {
             is_stopping: false,
             has_report_log: false,
             counters: Counters::default(),
+            latency_demand: LatencyDemand::default(),
             store_calls: StoreCallTable::default(),
             actions: VecDeque::new(),
             messages: Vec::new(),
@@ -100,6 +103,7 @@ impl Context {
 
     /// Sends `message` at most once. `destination` may be this node.
     pub fn send_message(&mut self, destination: NodeId, message: Message) {
+        (self.latency_demand).record_message(&message, self.now.monotonic_ms);
         self.messages.push((destination, message));
     }
 

@@ -26,6 +26,7 @@
 //! | `state_file`, `boot` | Save the node state and the metadata, and read the data directory at the start |
 //! | `context` | The time, random numbers, and the queues of the components' effects |
 //! | `calls`, `store_calls` | Requests to other nodes and to the report log's store that await a response |
+//! | `latency_demand` | Whether the driver may handle events once per tick |
 //! | `event` | The inputs and the outputs of the node |
 //! | `job` | All blocking work |
 //! | The others | Formats and state machines: `history`, `log`, `metadata`, `message`, `node_state` and so on |
@@ -49,6 +50,7 @@ mod ids;
 mod ingest;
 mod inventory;
 mod job;
+mod latency_demand;
 mod layout;
 mod log;
 mod message;

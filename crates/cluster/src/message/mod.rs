@@ -38,6 +38,9 @@ pub(crate) struct Frame {
     pub metadata_version: u64,
     #[serde(default, with = "asterism_storage::since_v5")]
     pub generation_ids: GenerationIds,
+    /// See [`crate::latency_demand::LatencyDemand::has_own_demand`].
+    #[serde(default, with = "asterism_storage::since_v5")]
+    pub demands_low_latency: bool,
     pub messages: Vec<Message>,
 }
 

@@ -52,6 +52,14 @@ impl RaftMessage {
         self.message_type == MessageType::MsgAppend.value()
     }
 
+    pub fn is_election(&self) -> bool {
+        use MessageType::*;
+        matches!(
+            MessageType::from_i32(self.message_type),
+            Some(MsgRequestPreVote | MsgRequestVote | MsgTimeoutNow)
+        )
+    }
+
     pub fn is_from_leader(&self) -> bool {
         self.is_append() || self.message_type == MessageType::MsgSnapshot.value()
     }

@@ -60,6 +60,9 @@ impl Node {
         let state = &mut self.state.current;
         if state.record_log_positions(sender, frame.boot_id, frame.log_positions) {
             self.peers.record_admitted_frame(sender);
+            let has_demand = frame.demands_low_latency || frame.version < FormatVersion::V5;
+            let now_ms = self.context.now_ms();
+            (self.context.latency_demand).record_frame(sender, has_demand, now_ms);
             self.observe_metadata_version(frame.metadata_version);
             for mut message in frame.messages {
                 let own_ids = &self.state.current.generation_ids;
@@ -67,7 +70,6 @@ impl Node {
                     let is_member = |group| {
                         (self.replicas.get(&group)).is_some_and(|own| own.has_member(last_hop))
                     };
-                    let now_ms = self.context.now_ms();
                     (self.echoes).filter_incoming(
                         (sender, last_hop),
                         &mut message,
@@ -102,6 +104,7 @@ impl Node {
     }
 
     fn handle_message(&mut self, sender: NodeId, message: Message) {
+        (self.context.latency_demand).record_message(&message, self.context.now.monotonic_ms);
         if let Some(log) = message.get_log_id() {
             self.replicas.wake_log(log);
         }

@@ -9,7 +9,7 @@ mod store;
 
 use std::sync::Arc;
 
-use asterism_cluster_api::{ClusterView, ScarceResource, Unavailable};
+use asterism_cluster_api::{ClusterView, REQUEST_TIMEOUT, ScarceResource, Unavailable};
 use asterism_protocol::Epoch;
 use rand::{SeedableRng, rngs::StdRng};
 
@@ -206,6 +206,8 @@ impl Node {
             }
             Event::StoreResult(call_id, result) => self.handle_store_result(call_id, result),
             Event::SubmitIntake(submission, reply) => {
+                (context.latency_demand)
+                    .record_intake(submission.timeout > REQUEST_TIMEOUT, now.monotonic_ms);
                 let inputs = borrow_routing_inputs!(self);
                 self.log_writer
                     .submit_intake(context, inputs, submission, reply);
@@ -317,6 +319,12 @@ impl Node {
     /// Returns the time of the randomness service, if a collector has read it recently.
     pub fn read_service_time(&self) -> Option<u64> {
         (self.randomness).read_service_time(&self.peers, self.context.now_ms())
+    }
+
+    /// Returns whether nobody would notice if events waited for the next tick.
+    pub fn permits_event_batching(&self) -> bool {
+        let context = &self.context;
+        context.latency_demand.permits_batching(context.now_ms()) && !context.is_stopping
     }
 
     /// Returns whether stopping now would delay no request of another node.

@@ -127,6 +127,7 @@ fn send_frame(
         log_positions: log_positions.clone(),
         metadata_version: header.metadata_version,
         generation_ids: header.generation_ids.clone(),
+        demands_low_latency: context.latency_demand.has_own_demand(context.now_ms()),
         messages,
     };
     let frame = frame.encode();

@@ -365,6 +365,9 @@ impl Replica {
             Urgency::Low if epoch.drain.is_some() => Urgency::Medium,
             urgency => urgency,
         };
+        if urgency == Urgency::High || epoch.drain.is_some() {
+            (context.latency_demand).record_step(context.now.monotonic_ms);
+        }
         if (self.channels.schedule).is_due(context.now_ms(), urgency, context.tick_count) {
             self.propose_deferred_intakes(context);
             while self.get_credit(&context.tuning).permits_delivery

@@ -10,6 +10,7 @@ use asterism_cluster_api::{ClusterView, NodeId};
 use asterism_report_log::{Store, StoreError};
 use asterism_storage::Disk;
 use asterism_transport::{Transport, TransportEvent, TransportOptions};
+use bytes::Bytes;
 use tokio::sync::{mpsc, watch};
 use tokio::time::MissedTickBehavior;
 use tokio_util::sync::CancellationToken;
@@ -20,8 +21,10 @@ use super::handle::{Backpressure, ClusterHandle, Input};
 use super::job_threads::JobThreads;
 use super::metrics::SharedGauges;
 use super::store::StoreThreads;
+use super::wake_delay::set_wake_time;
 use crate::boot::NodeError;
 use crate::event::{Action, Event};
+use crate::job::{Job, execute_job};
 use crate::node::Node;
 use crate::time::{Interval, Timestamp};
 use crate::tuning::TICK_INTERVAL_MS;
@@ -31,6 +34,9 @@ const EVENT_QUEUE_LENGTH: usize = 64;
 const MAX_INPUT_COUNT_PER_POLL: usize = 128;
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(1500);
 const GAUGE_INTERVAL_MS: u64 = 1000;
+const TICK_INTERVAL: Duration = Duration::from_millis(TICK_INTERVAL_MS);
+/// More frames in one tick may fill a socket's buffer, so that a sleep would limit the throughput.
+const MAX_BATCHED_FRAME_BYTES: usize = 4 << 20;
 
 pub(super) struct Driver {
     node: Node,
@@ -38,13 +44,17 @@ pub(super) struct Driver {
     transport: Transport,
     events: mpsc::Receiver<TransportEvent>,
     inputs: mpsc::UnboundedReceiver<Input>,
+    disk: Arc<dyn Disk>,
     jobs: JobThreads,
+    completions: mpsc::UnboundedSender<Input>,
     store: Option<StoreThreads>,
     view: watch::Sender<Arc<ClusterView>>,
     watchdog: Watchdog,
     backpressure: Arc<Backpressure>,
     gauges: SharedGauges,
     gauge_interval: Interval,
+    /// The size of the frames that were sent and received since the last tick.
+    frame_bytes: usize,
 }
 
 impl Driver {
@@ -67,7 +77,9 @@ impl Driver {
             transport: Transport::start(options, event_sender).await?,
             events,
             inputs,
-            jobs: JobThreads::new(disk, input_sender),
+            disk,
+            jobs: JobThreads::new(),
+            completions: input_sender,
             store: store.transpose().map_err(NodeError::Thread)?,
             watchdog: Watchdog::start(view.clone(), backpressure.clone())
                 .map_err(NodeError::Thread)?,
@@ -75,21 +87,30 @@ impl Driver {
             backpressure,
             gauges,
             gauge_interval: Interval::default(),
+            frame_bytes: 0,
         };
         Ok((driver, handle))
     }
 
     pub async fn run_until_stopped(mut self, shutdown: CancellationToken) -> Result<(), NodeError> {
-        let mut ticks = tokio::time::interval(Duration::from_millis(TICK_INTERVAL_MS));
+        let mut ticks = tokio::time::interval(TICK_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
-        let mut drain_deadline = None;
+        let (mut drain_deadline, mut next_tick_time) = (None, Instant::now());
+        let mut is_batching = false;
         loop {
             let event = tokio::select! {
                 biased;
-                _ = ticks.tick() => Event::Tick,
+                time = ticks.tick() => {
+                    (next_tick_time, self.frame_bytes) = (time.into_std() + TICK_INTERVAL, 0);
+                    Event::Tick
+                }
                 Some(input) = self.inputs.recv() => input(),
-                Some(event) = self.events.recv() => convert_event(event),
+                Some(event) = self.events.recv() => convert_event(event, &mut self.frame_bytes),
             };
+            if is_batching {
+                // The connections read what has arrived during the sleep, which then shares the poll.
+                tokio::task::yield_now().await;
+            }
             let (now, is_tick) = (self.clock.read_time(), matches!(event, Event::Tick));
             if is_tick && shutdown.is_cancelled() {
                 self.node.handle_event(Event::Shutdown, now);
@@ -98,12 +119,21 @@ impl Driver {
                     return Ok(());
                 }
             }
-            self.node.handle_event(event, now);
             if is_tick {
+                // A job that has waited since the last poll is behind a long one.
+                self.jobs.start_ready_jobs(false);
+                self.drain_queues(now);
+                self.node.handle_event(event, now);
                 self.publish_measurements(now.monotonic_ms);
+            } else {
+                self.node.handle_event(event, now);
+                self.drain_queues(now);
             }
-            self.drain_queues(now);
             self.execute_actions()?;
+            is_batching =
+                self.node.permits_event_batching() && self.frame_bytes < MAX_BATCHED_FRAME_BYTES;
+            self.jobs.start_ready_jobs(is_batching);
+            set_wake_time(is_batching.then_some(next_tick_time));
         }
     }
 
@@ -114,12 +144,12 @@ impl Driver {
         self.backpressure.update_from(&self.node);
         if self.gauge_interval.poll_due(now_ms, GAUGE_INTERVAL_MS) {
             *self.gauges.lock() = self.node.collect_gauges();
-            self.jobs.stop_idle_threads();
         }
     }
 
     fn drain_queues(&mut self, now: Timestamp) {
-        let frames = from_fn(|| self.events.try_recv().ok().map(convert_event));
+        let frames = from_fn(|| self.events.try_recv().ok())
+            .map(|event| convert_event(event, &mut self.frame_bytes));
         let inputs = from_fn(|| self.inputs.try_recv().ok().map(|input| input()));
         for event in frames
             .take(MAX_INPUT_COUNT_PER_POLL)
@@ -135,9 +165,10 @@ impl Driver {
                 Action::Stop(error) => return Err(error.into()),
                 // Raft, the channels and the calls each recover from a dropped frame.
                 Action::SendFrame { peer, class, frame } => {
+                    self.frame_bytes += frame.iter().map(Bytes::len).sum::<usize>();
                     self.transport.send_frame(peer.0, class, frame);
                 }
-                Action::RunJob(job) => self.jobs.run_job(job),
+                Action::RunJob(job) => self.queue_job(job),
                 Action::CallStore(call) => match &self.store {
                     Some(store) => store.start_call(call),
                     None => {
@@ -162,11 +193,25 @@ impl Driver {
         }
         Ok(())
     }
+
+    fn queue_job(&self, job: Job) {
+        let (queue, disk, completions) = (job.queue, self.disk.clone(), self.completions.clone());
+        let run_job = move || {
+            let result = execute_job(job, &disk);
+            // A node that has stopped awaits no result.
+            let _ = completions.send(Box::new(|| Event::JobResult(result)));
+        };
+        self.jobs.queue_job(queue, Box::new(run_job));
+    }
 }
 
-fn convert_event(event: TransportEvent) -> Event {
+/// Adds the size of a frame to `frame_bytes`.
+fn convert_event(event: TransportEvent, frame_bytes: &mut usize) -> Event {
     match event {
-        TransportEvent::Frame { peer, frame } => Event::Frame(NodeId(peer), frame),
+        TransportEvent::Frame { peer, frame } => {
+            *frame_bytes += frame.len();
+            Event::Frame(NodeId(peer), frame)
+        }
         TransportEvent::Disconnected { peer } => Event::Disconnect(NodeId(peer)),
     }
 }

@@ -1,10 +1,11 @@
 //! The implementation of [`Cluster`] that other threads use to reach the node's thread.
 
 use std::sync::Arc;
+use std::thread::Thread;
 
 use asterism_cluster_api::{
     AdminCommand, AdminError, Cause, CauseCode, Cluster, ClusterStatus, ClusterView, GapAnswers,
-    GapRequest, Health, IntakeOutcome, ReadError, RelayDirective, RelaySync, ReplayBatch,
+    GapRequest, Health, IntakeOutcome, REQUEST_TIMEOUT, ReadError, RelayDirective, RelaySync, ReplayBatch,
     ReplayOutput, ScarceResource, Submission, TimeReading, Unavailable, VerificationKey,
 };
 use asterism_protocol::{Epoch, KeysDocument};
@@ -13,6 +14,7 @@ use crossbeam_utils::atomic::AtomicCell;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::event::{Event, Reply};
+use crate::latency_demand::is_background_query;
 use crate::node::Node;
 
 /// Creates an event on the node's thread, because a [`Reply`] cannot be sent there. The queue is
@@ -39,13 +41,22 @@ impl Backpressure {
     }
 }
 
+/// When a node that batches its events handles a call.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Latency {
+    Immediate,
+    NextTick,
+}
+
 pub(super) struct ClusterHandle {
     inputs: mpsc::UnboundedSender<Input>,
     view: watch::Receiver<Arc<ClusterView>>,
     backpressure: Arc<Backpressure>,
+    node_thread: Thread,
 }
 
 impl ClusterHandle {
+    /// Call it on the node's thread.
     pub fn new(
         inputs: mpsc::UnboundedSender<Input>,
         view: watch::Receiver<Arc<ClusterView>>,
@@ -55,17 +66,22 @@ impl ClusterHandle {
             inputs,
             view,
             backpressure,
+            node_thread: std::thread::current(),
         }
     }
 
     /// Sends an event to the node. Returns `None` if the node stops before it replies.
     async fn call_node<T: Send + 'static>(
         &self,
+        latency: Latency,
         create_event: impl FnOnce(Reply<T>) -> Event + Send + 'static,
     ) -> Option<T> {
         let (sender, receiver) = oneshot::channel();
         let input = move || create_event(Box::new(|reply| drop(sender.send(reply))));
         self.inputs.send(Box::new(input)).ok()?;
+        if latency == Latency::Immediate {
+            self.node_thread.unpark();
+        }
         receiver.await.ok()
     }
 }
@@ -85,14 +101,19 @@ impl Cluster for ClusterHandle {
     }
 
     async fn submit_intake(&self, submission: Submission) -> IntakeOutcome {
-        let outcome = self.call_node(move |reply| Event::SubmitIntake(submission, reply));
+        let latency = match submission.timeout > REQUEST_TIMEOUT {
+            true => Latency::NextTick,
+            false => Latency::Immediate,
+        };
+        let outcome = self.call_node(latency, move |reply| Event::SubmitIntake(submission, reply));
         outcome
             .await
             .unwrap_or(IntakeOutcome::Unavailable(Unavailable::Timeout))
     }
 
     async fn take_replay_batch(&self) -> Option<ReplayBatch> {
-        self.call_node(Event::TakeReplayBatch).await
+        self.call_node(Latency::NextTick, Event::TakeReplayBatch)
+            .await
     }
 
     fn finish_replay_batch(&self, id: u64, output: Option<ReplayOutput>) {
@@ -107,7 +128,11 @@ impl Cluster for ClusterHandle {
         shard: ShardId,
         query: ShardQuery,
     ) -> Result<ShardResponse, ReadError> {
-        let result = self.call_node(move |reply| Event::ReadShard {
+        let latency = match is_background_query(&query) {
+            true => Latency::NextTick,
+            false => Latency::Immediate,
+        };
+        let result = self.call_node(latency, move |reply| Event::ReadShard {
             epoch,
             shard,
             query,
@@ -121,24 +146,27 @@ impl Cluster for ClusterHandle {
     }
 
     async fn execute_command(&self, command: AdminCommand) -> Result<(), AdminError> {
-        let result = self.call_node(move |reply| Event::ExecuteCommand(command, reply));
+        let result = self.call_node(Latency::Immediate, move |reply| {
+            Event::ExecuteCommand(command, reply)
+        });
         result.await.unwrap_or(Err(Unavailable::Timeout.into()))
     }
 
     async fn fetch_revision(&self) -> Option<u32> {
-        self.call_node(Event::FetchRevision).await?
+        self.call_node(Latency::NextTick, Event::FetchRevision)
+            .await?
     }
 
     async fn fetch_view(&self) -> Option<Arc<ClusterView>> {
-        self.call_node(Event::FetchView).await?
+        self.call_node(Latency::Immediate, Event::FetchView).await?
     }
 
     async fn fetch_time(&self) -> Option<TimeReading> {
-        self.call_node(Event::FetchTime).await
+        self.call_node(Latency::NextTick, Event::FetchTime).await
     }
 
     async fn fetch_status(&self) -> Result<ClusterStatus, Health> {
-        let status = self.call_node(Event::FetchStatus);
+        let status = self.call_node(Latency::Immediate, Event::FetchStatus);
         status.await.unwrap_or_else(|| {
             Err(Cause::new(CauseCode::StatusUnavailable, "This node is stopping").into())
         })
@@ -157,12 +185,14 @@ impl Cluster for ClusterHandle {
     }
 
     async fn sync_relay(&self, sync: RelaySync) -> Option<RelayDirective> {
-        self.call_node(move |reply| Event::SyncRelay(Box::new(sync), reply))
-            .await?
+        self.call_node(Latency::NextTick, move |reply| {
+            Event::SyncRelay(Box::new(sync), reply)
+        })
+        .await?
     }
 
     async fn create_gap_request(&self) -> Option<GapRequest> {
-        self.call_node(Event::CreateGapRequest).await?
+        self.call_node(Latency::NextTick, Event::CreateGapRequest).await?
     }
 
     fn report_gap_answers(&self, answers: GapAnswers) {

@@ -1,121 +1,204 @@
-//! Runs each job queue on a thread that exists only while the queue is in use.
+//! Runs jobs on pools of threads. Any thread serves any queue, but only one at a time.
+//!
+//! A thread takes further queues until none is ready, so the short jobs of many replicas can share
+//! one wake-up. Threads exist only while they are in use.
 
-use std::collections::HashMap;
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, mpsc};
+use std::collections::hash_map::Entry;
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+use std::thread::Thread;
 use std::time::{Duration, Instant};
 
-use asterism_storage::Disk;
-use tokio::sync::mpsc::UnboundedSender;
+use parking_lot::{Mutex, MutexGuard};
 
-use super::handle::Input;
 use super::time_slice::{TimeSlice, set_time_slice};
-use crate::event::Event;
-use crate::job::{Job, JobQueue, execute_job};
+use crate::job::JobQueue;
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
-/// Beyond this many queues in use, as when a node opens a thousand epochs, they share threads.
+/// Per pool. Further queues wait, as when a node opens a thousand epochs.
 const MAX_THREAD_COUNT: usize = 256;
 
+type BoxedJob = Box<dyn FnOnce() + Send>;
+
 pub(super) struct JobThreads {
-    disk: Arc<dyn Disk>,
-    threads: HashMap<JobQueue, JobThread>,
-    completions: UnboundedSender<Input>,
+    logs: Arc<Pool>,
+    replicas: Arc<Pool>,
+    files: Arc<Pool>,
 }
 
-#[derive(Clone)]
-struct JobThread {
-    /// True if the thread was spawned for another queue.
-    is_borrowed: bool,
-    sender: mpsc::Sender<Job>,
-    unfinished_count: Arc<AtomicUsize>,
-    last_used: Instant,
+struct Pool {
+    thread_name: &'static str,
+    time_slice: TimeSlice,
+    state: Mutex<PoolState>,
+}
+
+#[derive(Default)]
+struct PoolState {
+    /// The waiting jobs of each queue that is ready or has a running job.
+    queues: HashMap<JobQueue, VecDeque<BoxedJob>>,
+    /// The queues with a waiting job and without a running one.
+    ready_queues: VecDeque<JobQueue>,
+    /// The last has run most recently, so its caches and its heap are warm.
+    idle_threads: Vec<Thread>,
+    /// The threads that are woken or spawned, and have not yet looked for a job.
+    starting_count: usize,
+    thread_count: usize,
 }
 
 impl JobThreads {
-    pub fn new(disk: Arc<dyn Disk>, completions: UnboundedSender<Input>) -> Self {
+    pub fn new() -> Self {
+        let create_pool = |thread_name, time_slice| {
+            Arc::new(Pool {
+                thread_name,
+                time_slice,
+                state: Mutex::default(),
+            })
+        };
         Self {
-            disk,
-            threads: HashMap::new(),
-            completions,
+            logs: create_pool("log", TimeSlice::Short),
+            replicas: create_pool("replica", TimeSlice::Default),
+            files: create_pool("files", TimeSlice::Default),
         }
     }
 
-    pub fn run_job(&mut self, job: Job) {
-        if self.threads.len() >= MAX_THREAD_COUNT && !self.threads.contains_key(&job.queue) {
-            self.borrow_thread(job.queue);
+    /// The job starts by the next [`Self::start_ready_jobs`].
+    pub fn queue_job(&self, queue: JobQueue, job: BoxedJob) {
+        let pool = match queue {
+            JobQueue::Log(_) => &self.logs,
+            JobQueue::Replica(_) => &self.replicas,
+            _ => &self.files,
+        };
+        let state = &mut *pool.state.lock();
+        let entry = state.queues.entry(queue);
+        if let Entry::Vacant(_) = entry {
+            state.ready_queues.push_back(queue);
         }
-        let thread = self.threads.entry(job.queue).or_insert_with(|| {
-            spawn_thread(job.queue, self.disk.clone(), self.completions.clone())
-        });
-        thread.unfinished_count.fetch_add(1, Ordering::Relaxed);
-        thread.last_used = Instant::now();
-        thread
-            .sender
-            .send(job)
-            .expect("a job thread ends early only by a panic, which stops the node");
+        entry.or_default().push_back(job);
     }
 
-    /// Assigns the least busy thread to `queue`, unless another thread may be spawned.
-    fn borrow_thread(&mut self, queue: JobQueue) {
-        let owned = self.threads.values().filter(|thread| !thread.is_borrowed);
-        if owned.clone().count() >= MAX_THREAD_COUNT
-            && let Some(thread) =
-                owned.min_by_key(|thread| thread.unfinished_count.load(Ordering::Relaxed))
-        {
-            self.threads.insert(
-                queue,
-                JobThread {
-                    is_borrowed: true,
-                    ..thread.clone()
-                },
-            );
-        }
-    }
-
-    /// Stops only threads without jobs, so two threads never serve one queue at once.
-    pub fn stop_idle_threads(&mut self) {
-        self.threads.retain(|_, thread| {
-            !thread.is_borrowed && thread.last_used.elapsed() < IDLE_TIMEOUT
-                || thread.unfinished_count.load(Ordering::Acquire) > 0
-        });
+    /// Starts a thread for each ready queue. If `shares_thread`, the replicas get one together, so a
+    /// long job delays the others until a call without it.
+    pub fn start_ready_jobs(&self, shares_thread: bool) {
+        self.logs.start_threads(usize::MAX);
+        self.files.start_threads(usize::MAX);
+        (self.replicas).start_threads(if shares_thread { 1 } else { usize::MAX });
     }
 }
 
-fn spawn_thread(
-    queue: JobQueue,
-    disk: Arc<dyn Disk>,
-    completions: UnboundedSender<Input>,
-) -> JobThread {
-    let (sender, receiver) = mpsc::channel::<Job>();
-    let thread = JobThread {
-        is_borrowed: false,
-        sender,
-        unfinished_count: Arc::default(),
-        last_used: Instant::now(),
-    };
-    let unfinished_count = thread.unfinished_count.clone();
-    let (name, time_slice) = match queue {
-        JobQueue::Log(_) => ("log", TimeSlice::Short),
-        JobQueue::Replica(_) => ("replica", TimeSlice::Default),
-        _ => ("files", TimeSlice::Default),
-    };
-    let run_jobs = move || {
-        set_time_slice(time_slice);
-        for job in receiver {
-            let result = execute_job(job, &disk);
-            if completions
-                .send(Box::new(|| Event::JobResult(result)))
-                .is_err()
-            {
+impl Drop for JobThreads {
+    /// The queued jobs still run.
+    fn drop(&mut self) {
+        self.start_ready_jobs(false);
+    }
+}
+
+impl Pool {
+    fn start_threads(self: &Arc<Self>, max_count: usize) {
+        let mut state = self.state.lock();
+        let count = (state.ready_queues.len().min(max_count)).saturating_sub(state.starting_count);
+        let first_index = state.idle_threads.len().saturating_sub(count);
+        let woken_threads = state.idle_threads.split_off(first_index);
+        let spawn_count = (count - woken_threads.len()).min(MAX_THREAD_COUNT - state.thread_count);
+        state.starting_count += woken_threads.len() + spawn_count;
+        state.thread_count += spawn_count;
+        drop(state);
+        woken_threads.iter().for_each(Thread::unpark);
+        (0..spawn_count).for_each(|_| self.spawn_thread());
+    }
+
+    fn spawn_thread(self: &Arc<Self>) {
+        let pool = self.clone();
+        std::thread::Builder::new()
+            .name(self.thread_name.into())
+            .spawn(move || pool.run_jobs())
+            .expect("the node cannot run without threads");
+    }
+
+    fn run_jobs(&self) {
+        set_time_slice(self.time_slice);
+        let mut state = self.state.lock();
+        loop {
+            state.starting_count -= 1;
+            while let Some(queue) = state.ready_queues.pop_front() {
+                while let Some(job) = state.queues.get_mut(&queue).and_then(VecDeque::pop_front) {
+                    MutexGuard::unlocked(&mut state, job);
+                }
+                state.queues.remove(&queue);
+            }
+            if !wait_until_woken(&mut state) {
+                state.thread_count -= 1;
                 return;
             }
-            unfinished_count.fetch_sub(1, Ordering::Release);
         }
-    };
-    std::thread::Builder::new()
-        .name(name.into())
-        .spawn(run_jobs)
-        .expect("the node cannot run without threads");
-    thread
+    }
+}
+
+/// Returns false after [`IDLE_TIMEOUT`].
+fn wait_until_woken(state: &mut MutexGuard<'_, PoolState>) -> bool {
+    let (thread, deadline) = (std::thread::current(), Instant::now() + IDLE_TIMEOUT);
+    state.idle_threads.push(thread.clone());
+    while let Some(index) = (state.idle_threads.iter()).rposition(|idle| idle.id() == thread.id()) {
+        let Some(timeout) = deadline.checked_duration_since(Instant::now()) else {
+            state.idle_threads.remove(index);
+            return false;
+        };
+        MutexGuard::unlocked(state, || std::thread::park_timeout(timeout));
+    }
+    true
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use asterism_protocol::Epoch;
+    use asterism_shard::ShardId;
+
+    use super::*;
+    use crate::ids::RaftGroupId;
+
+    const TIMEOUT: Duration = Duration::from_secs(60);
+
+    fn get_replica_queue(index: u16) -> JobQueue {
+        JobQueue::Replica(RaftGroupId::Shard(Epoch::new(0), ShardId(index)))
+    }
+
+    #[test]
+    fn jobs_of_one_queue_run_in_order_and_never_at_once() {
+        let (threads, (sender, receiver)) = (JobThreads::new(), mpsc::channel());
+        let next_numbers = Arc::new([0, 0, 0].map(Mutex::new));
+        for number in 0..3000 {
+            let (sender, next_numbers, index) = (sender.clone(), next_numbers.clone(), number % 3);
+            let job = move || {
+                let mut next_number = next_numbers[usize::from(index)].try_lock().unwrap();
+                assert_eq!(*next_number, number / 3);
+                std::thread::yield_now();
+                *next_number += 1;
+                sender.send(()).unwrap();
+            };
+            threads.queue_job(get_replica_queue(index), Box::new(job));
+            threads.start_ready_jobs(false);
+        }
+        (0..3000).for_each(|_| receiver.recv_timeout(TIMEOUT).unwrap());
+    }
+
+    #[test]
+    fn replicas_share_a_thread_until_a_job_blocks_it() {
+        let (threads, (sender, receiver)) = (JobThreads::new(), mpsc::channel());
+        let blocker = Arc::new(Mutex::new(()));
+        let _guard = blocker.lock();
+        for index in 0..4 {
+            let (sender, blocker) = (sender.clone(), blocker.clone());
+            let job = move || {
+                sender.send(std::thread::current().id()).unwrap();
+                drop((index == 2).then(|| blocker.lock()));
+            };
+            threads.queue_job(get_replica_queue(index), Box::new(job));
+        }
+        threads.start_ready_jobs(true);
+        let thread_ids = [(); 3].map(|()| receiver.recv_timeout(TIMEOUT).unwrap());
+        assert_eq!(thread_ids, [thread_ids[0]; 3]);
+        threads.start_ready_jobs(false);
+        assert_ne!(receiver.recv_timeout(TIMEOUT).unwrap(), thread_ids[0]);
+    }
 }

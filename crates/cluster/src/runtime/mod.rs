@@ -1,7 +1,7 @@
 //! Drives a [`Node`] with real threads, sockets, disks and clocks.
 //!
 //! One thread runs the node and its peer connections, so a Raft message never crosses threads.
-//! Each job queue has a thread of its own.
+//! Jobs run on pools of further threads.
 
 mod clock;
 mod driver;
@@ -10,6 +10,7 @@ mod job_threads;
 mod metrics;
 mod store;
 mod time_slice;
+mod wake_delay;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -83,6 +84,7 @@ pub fn start_node(
         time_slice::set_time_slice(time_slice::TimeSlice::Short);
         let start_driver = || {
             let mut builder = tokio::runtime::Builder::new_current_thread();
+            builder.on_thread_park(wake_delay::delay_wake_up);
             let runtime = builder.enable_all().build().map_err(NodeError::Thread)?;
             let (driver, handle) = runtime.block_on(driver::Driver::start(
                 Node::open(options)?,
