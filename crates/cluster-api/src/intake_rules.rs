@@ -102,7 +102,7 @@ impl ClusterView {
         if view.is_stopped {
             return Err(Refusal::EpochStopped(query.epoch));
         }
-        if (query.key).is_some_and(|key| key != EpochView::get_envelope_key(&view.hash_key)) {
+        if (query.key).is_some_and(|key| key != crate::get_envelope_key(&view.hash_key)) {
             return Err(Refusal::UnknownKey(query.epoch));
         }
         Ok(view)
@@ -163,7 +163,7 @@ impl ClusterView {
             }
             _ => (current_epoch, self.check_epoch(current_epoch)?, max_slot),
         };
-        let envelope_key = EpochView::get_envelope_key(&view.hash_key);
+        let envelope_key = crate::get_envelope_key(&view.hash_key);
         let randomness_key = self.public_keys.get(&epoch);
         // Relays never return to an earlier slot, and clients drop reports on its evidence.
         let slot = schedule.slot_at(epoch, time.confirmed_ms.min(schedule.end_ms(epoch) - 1));

@@ -45,7 +45,9 @@ pub use status::{
 };
 pub use stop_risks::StopRisk;
 use tokio::sync::watch;
-pub use view::{ClusterView, EpochState, EpochView, TimeReading, derive_envelope_key_material};
+pub use view::{
+    ClusterView, EpochState, EpochView, TimeReading, derive_envelope_key_material, get_envelope_key,
+};
 pub use zones::find_zone_tolerant_count;
 
 /// A collector answers a request this long after it has the head. The rest of 2 s is for the timers'

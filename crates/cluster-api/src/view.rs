@@ -93,29 +93,29 @@ impl EpochView {
     pub fn derive_envelope_secret(&self) -> EnvelopeSecret {
         EnvelopeSecret::derive(&derive_envelope_key_material(&self.hash_key))
     }
-
-    /// Returns the public key of the epoch with `hash_key`. Each poll of each relay needs it for
-    /// several epochs, so it is cached, under a digest that keeps no secret past the epoch's close.
-    pub fn get_envelope_key(hash_key: &[u8; 32]) -> EnvelopeKey {
-        const MAX_KEY_COUNT: usize = 4096;
-        thread_local! {
-            static KEYS: RefCell<BTreeMap<[u8; 32], EnvelopeKey>> = RefCell::default();
-        }
-        let digest = Sha256::new_with_prefix("asterism envelope key cache").chain_update(hash_key);
-        KEYS.with_borrow_mut(|keys| {
-            if keys.len() > MAX_KEY_COUNT {
-                keys.clear();
-            }
-            *keys.entry(digest.finalize().into()).or_insert_with(|| {
-                EnvelopeSecret::derive(&derive_envelope_key_material(hash_key)).to_public_key()
-            })
-        })
-    }
 }
 
 /// The envelope key derives from the epoch's `hash_key`, so it is equal on all nodes and ends with it.
 pub fn derive_envelope_key_material(hash_key: &[u8; 32]) -> Vec<u8> {
     [b"asterism envelope key", &hash_key[..]].concat()
+}
+
+/// Returns the public key of the epoch with `hash_key`. Each poll of each relay needs it for
+/// several epochs, so it is cached, under a digest that keeps no secret past the epoch's close.
+pub fn get_envelope_key(hash_key: &[u8; 32]) -> EnvelopeKey {
+    const MAX_KEY_COUNT: usize = 4096;
+    thread_local! {
+        static KEYS: RefCell<BTreeMap<[u8; 32], EnvelopeKey>> = RefCell::default();
+    }
+    let digest = Sha256::new_with_prefix("asterism envelope key cache").chain_update(hash_key);
+    KEYS.with_borrow_mut(|keys| {
+        if keys.len() > MAX_KEY_COUNT {
+            keys.clear();
+        }
+        *keys.entry(digest.finalize().into()).or_insert_with(|| {
+            EnvelopeSecret::derive(&derive_envelope_key_material(hash_key)).to_public_key()
+        })
+    })
 }
 
 impl std::fmt::Debug for EpochView {

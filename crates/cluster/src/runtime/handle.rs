@@ -5,8 +5,9 @@ use std::thread::Thread;
 
 use asterism_cluster_api::{
     AdminCommand, AdminError, Cause, CauseCode, Cluster, ClusterStatus, ClusterView, GapAnswers,
-    GapRequest, Health, IntakeOutcome, REQUEST_TIMEOUT, ReadError, RelayDirective, RelaySync, ReplayBatch,
-    ReplayOutput, ScarceResource, Submission, TimeReading, Unavailable, VerificationKey,
+    GapRequest, Health, IntakeOutcome, REQUEST_TIMEOUT, ReadError, RelayDirective, RelaySync,
+    ReplayBatch, ReplayOutput, ScarceResource, Submission, TimeReading, Unavailable,
+    VerificationKey,
 };
 use asterism_protocol::{Epoch, KeysDocument};
 use asterism_shard::{ShardId, ShardQuery, ShardResponse};
@@ -192,7 +193,8 @@ impl Cluster for ClusterHandle {
     }
 
     async fn create_gap_request(&self) -> Option<GapRequest> {
-        self.call_node(Latency::NextTick, Event::CreateGapRequest).await?
+        self.call_node(Latency::NextTick, Event::CreateGapRequest)
+            .await?
     }
 
     fn report_gap_answers(&self, answers: GapAnswers) {

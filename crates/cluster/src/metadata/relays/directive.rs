@@ -1,6 +1,6 @@
 //! The answer to a relay's report.
 
-use asterism_cluster_api::EpochView;
+use asterism_cluster_api::get_envelope_key;
 use asterism_envelope::{RelayDirective, RelayEpochState, RelayRole, RelaySync};
 
 use super::RelayTracker;
@@ -35,7 +35,7 @@ impl Metadata {
             record.is_none_or(|record| !record.is_silent || record.stored_epochs.contains(epoch))
         });
         let open_epochs = known_keys.map(|(epoch, hash_key)| {
-            let key = EpochView::get_envelope_key(hash_key);
+            let key = get_envelope_key(hash_key);
             match self.is_draining(epoch) {
                 true => (epoch, RelayEpochState::Draining(key)),
                 false => (epoch, RelayEpochState::Open(key)),
