@@ -19,4 +19,8 @@ With real processes and fsyncs of 4.5 s, the value was readable after 30 s, and 
 **Limit.** `status` names the disk only once a write takes 10 s. Below that, only the node's log shows the resignation.
 
 With fsyncs of 9 s on the leader and 2 to 6 s on a second node, every election needs a slow vote. The resignation left shards without a leader for 30 to 170 s in 4 runs, and reads succeeded afterwards.
-Keeping that leader makes some reads fail for as long as its disk is slow. The test is `known_issue_resignation_beside_a_second_slow_disk_leaves_no_leader`.
+Keeping that leader makes some reads fail for as long as its disk is slow.
+
+The cause was the election timeout of 1 to 2 s: each term ended before its votes were durable, and the backoff needed several terms, each with fsyncs of its own. Each replica now samples the time from an append to its commit,
+which needs the same fsyncs. If that took 2 s or more, a replica that has voted waits twice as long for the outcome, up to 16 s. The first campaign after a leader's death starts as early as before.
+The test is `resignation_beside_a_second_slow_disk_elects_a_leader`; it was not repeated with real processes.

@@ -3,6 +3,8 @@
 //! It was checked against raft-rs 0.7.0. Each method that works around a behavior of that version
 //! names the behavior, so that an update of the library needs a review of this file alone.
 
+mod commit_timer;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -11,6 +13,7 @@ use raft::eraftpb::{ConfChange, ConfChangeType, Entry, Message, MessageType};
 use raft::{GetEntriesContext, Progress, ProgressState, RawNode, Ready, SnapshotStatus, StateRole};
 use rand::{RngExt, rngs::StdRng};
 
+use self::commit_timer::CommitTimer;
 use crate::ids::{RaftGroupId, ReplicaId};
 use crate::log::{EntryKind, LogTail, RaftLog, SharedLog};
 use crate::tuning::HEARTBEAT_TICKS;
@@ -19,6 +22,8 @@ use crate::tuning::HEARTBEAT_TICKS;
 pub(super) const ELECTION_TICKS: Range<usize> = 20..40;
 /// A vote takes two fsyncs in sequence, so the timeout doubles with each failed election, up to this factor.
 const MAX_ELECTION_BACKOFF: usize = 16;
+/// The longest extension of an election after slow commits.
+const MAX_VOTE_TICKS: usize = ELECTION_TICKS.start * MAX_ELECTION_BACKOFF;
 /// With the message size, this bounds what a follower's catch-up reads from disk at once.
 pub(super) const MAX_INFLIGHT_MESSAGE_COUNT: usize = 32;
 /// The minimum time between two empty appends to a follower whose window is full.
@@ -30,6 +35,7 @@ pub(super) struct RaftGroup {
     election_timeout_ticks: usize,
     /// The last term with a known leader, or that of the start.
     last_leader_term: u64,
+    commit_timer: CommitTimer,
     /// The remaining ticks in which this member starts no election.
     campaign_delay_ticks: usize,
     /// By follower, the ticks until a heartbeat response may cause another append.
@@ -74,6 +80,7 @@ impl RaftGroup {
             last_leader_term: node.raft.term,
             node,
             election_timeout_ticks: 0,
+            commit_timer: CommitTimer::default(),
             campaign_delay_ticks: 0,
             retransmission_ticks: BTreeMap::new(),
         })
@@ -134,7 +141,15 @@ impl RaftGroup {
             _ => (raft.term - self.last_leader_term).saturating_sub(1),
         };
         let exponent = failure_count.min(MAX_ELECTION_BACKOFF.ilog2().into());
-        raft.set_randomized_election_timeout(self.election_timeout_ticks << exponent);
+        let mut timeout_ticks = self.election_timeout_ticks << exponent;
+        (self.commit_timer).handle_tick(raft.term, raft.raft_log.last_index(), raft.raft_log.committed);
+        // A vote needs the fsyncs of a majority, as a commit does, and a further term would discard it.
+        let is_voting = raft.term > self.last_leader_term && raft.vote != raft::INVALID_ID && raft.state != StateRole::PreCandidate;
+        if is_voting && self.commit_timer.last_ticks >= ELECTION_TICKS.end {
+            let vote_ticks = (2 * self.commit_timer.last_ticks).min(MAX_VOTE_TICKS);
+            timeout_ticks = timeout_ticks.max(self.election_timeout_ticks + vote_ticks);
+        }
+        raft.set_randomized_election_timeout(timeout_ticks);
         self.campaign_delay_ticks = self.campaign_delay_ticks.saturating_sub(1);
         if may_elect && (self.campaign_delay_ticks == 0 || self.leader().is_some()) {
             self.node.tick();

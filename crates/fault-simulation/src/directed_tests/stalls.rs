@@ -117,8 +117,7 @@ fn leader_resigns_at_the_first_entry_that_is_ten_seconds_late() {
 }
 
 #[test]
-#[should_panic(expected = "a shard has had no leader for over 10 s")]
-fn known_issue_resignation_beside_a_second_slow_disk_leaves_no_leader() {
+fn resignation_beside_a_second_slow_disk_elects_a_leader() {
     let (mut simulation, _) = delay_log_writes(&[]);
     simulation.get_host_mut(NodeId(1)).get_job_delay_ms =
         |queue| 9500 * u64::from(matches!(queue, JobQueue::Log(_)));
