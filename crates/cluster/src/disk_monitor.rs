@@ -34,6 +34,7 @@ const MEASUREMENT_TIMEOUT_MS: u64 = 10_000;
 const WRITE_AMPLIFICATION: u64 = 4;
 /// The same per byte of the logs.
 const LOG_AMPLIFICATION: u64 = WRITE_AMPLIFICATION / 2;
+const BLOCK_BYTES: u64 = asterism_storage::DIRECT_IO_ALIGNMENT_BYTES as u64;
 /// Disks of equal size fill together, so a node waits this long for the pings that show it.
 const PAUSE_DELAY_MS: u64 = 500;
 /// A shard without a leader for this long may need the vote of a paused replica.
@@ -244,6 +245,14 @@ impl DiskMonitor {
             self.reserve_file.release_log_space(context, missing_bytes);
         }
         is_admitted
+    }
+
+    /// Returns whether a log write of `size_bytes` should wait for further entries. Each write takes a
+    /// whole block, and the many small ones of a close must fit into what the reserve file has released.
+    pub fn should_batch_write(&self, context: &Context, size_bytes: u64) -> bool {
+        (1..BLOCK_BYTES).contains(&size_bytes)
+            && self.measured_bytes.is_some_and(|bytes| bytes < 2 * self.reserve_file.base_bytes())
+            && !context.is_heartbeat_tick()
     }
 
     pub fn record_log_write(&mut self, size_bytes: u64) {
