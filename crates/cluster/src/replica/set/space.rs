@@ -95,7 +95,10 @@ impl ReplicaSet {
             .filter(|(_, replica)| replica.is_active() || replica.consensus.is_paused)
             .max_by_key(|(_, replica)| replica.get_retained_bytes(log))?;
         let backlog_bytes = replica.progress.backlog_bytes;
-        let min_bytes = (disk.get_spare_bytes().max(log.segment_bytes())).max(backlog_bytes);
+        // Truncation keeps a tail of `segment_bytes`, so a log below twice that frees no segment yet.
+        // Above the reserve, its checkpoints would only take the space of the next epoch.
+        let min_log_bytes = log.segment_bytes() * if disk.is_low() { 1 } else { 2 };
+        let min_bytes = (disk.get_spare_bytes().max(min_log_bytes)).max(backlog_bytes);
         let is_due = replica.get_retained_bytes(log) > min_bytes
             && disk.has_checkpoint_space(replica.get_applied_bytes() + backlog_bytes);
         is_due.then_some(group)
