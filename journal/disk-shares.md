@@ -17,7 +17,7 @@ waited for relays that could not deliver. A commit that took over 5 s also never
 
 `test_overload.py` floods disks of 144 MiB directly and through relays. With the earlier code, its relays were still refused after the close was due.
 
-Two limits remain. Once the epoch is stopped, its other metrics wait at the relays too, until it drains. And a backlog beyond the released space still needs a
+Two limits remained. Once the epoch was stopped, its other metrics waited at the relays too, which the [resource budget](resource-budget.md) has ended. And a backlog beyond the released space still needs a
 larger volume, or the epoch closes as incomplete.
 
 ## Slow commits

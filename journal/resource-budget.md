@@ -52,3 +52,29 @@ The goal was one rule in their place. Two attempts let a drain use a part of "th
 With two thirds, the drain took a backlog that `backlog_that_exceeds_the_extension_of_a_drain_leaves_space_for_the_close` expects to wait, and left 333 KiB instead of 512.
 With half, it still did, and `epoch_with_relays_closes_on_completely_full_disks` failed too. A log write costs between one and four times its size, so no single factor is both safe and sufficient.
 The old rule stays, in `drain_allowance.rs`. One rule would need logs and checkpoints in preallocated blocks.
+
+## The close on completely full disks
+
+The close makes about 50 small log writes, each of which takes a block. In the simulation it needed all 384 KiB of the reserve file's floor, and failed with 352.
+While less than twice that file's base size is free, a write below one block now waits for the heartbeat tick. The same test then passes with 288 KiB, and fails with 256, so the floor stays.
+A commit on such a disk takes up to 500 ms longer.
+
+## A flood of one metric through the relays
+
+A relay must not learn an envelope's metric, so a batch has one verdict, and a [flood stopped its whole epoch](disk-shares.md).
+
+| Option | Assessment |
+|---|---|
+| Drop the flooded metric's reports, and mark the epoch | They are confirmed, and a legitimate metric that outgrows the disks looks the same |
+| Return them encrypted and padded, for the relay to store | A new format on both sides, which holds as much as the batch itself |
+| **Commit the rest, and answer `provisional` with revision 0** | The relay already continues after that verdict, keeps the envelopes, and sends them again once a final one has another revision. The replay index discards the repeats. |
+
+The verdict depends only on the collector's accounts, so an empty batch gets it too. The flooded metric stops where its direct reports do, at twice the reserve, and a drain takes it down to a third.
+
+**Cost.** The relays keep all envelopes of the epoch from then on, and send them again after each final verdict or takeover. A batch with only flooded reports needs no commit, so it is answered as fast as one with only padding.
+
+**Not solved.** A flood beyond the drain's space still delays the close until the volumes grow or `force-close` gives it up. A close without loss would need two passes:
+the relays send everything, the shards keep only a share count per tag, and the second pass stores just the groups that reach their threshold.
+
+The test that floods two metrics found another bug, which the earlier code had too. With 41 MiB of log, early checkpoints wrote 40 MiB and freed no segment, which took the disks from 1.5 times the reserve to below it and stopped the next epoch.
+Above the reserve they now wait for two segments of log.

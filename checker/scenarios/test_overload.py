@@ -26,6 +26,7 @@ MEMORY_OPTIONS = "--set cluster.memory_budget_mib=256 --set collector.request_me
 # The two settings, the default key cache, and as much again for logs, backlogs and the allocator.
 MAX_RSS_MIB = 2 * (256 + 64 + 256)
 FLOODED_METRIC = Metric("check.flooded", (("value", 274),))
+SECOND_FLOODED_METRIC = Metric("check.flooded_too", (("value", 274),))
 RESERVE_MIB = 64
 
 
@@ -152,9 +153,9 @@ def test_overloaded_relays_lose_no_session(create_scenario, start_client, tmp_pa
     cluster.check_no_crash()
 
 
-def generate_random_reports():
+def generate_random_reports(metric=FLOODED_METRIC):
     """Returns reports of 367 bytes with random tags for epoch 0."""
-    (report,) = seal_group(FLOODED_METRIC, 0, ("",), 1)
+    (report,) = seal_group(metric, 0, ("",), 1)
     return [report[:15] + os.urandom(len(report) - 15) for _ in range(256)]
 
 
@@ -212,22 +213,47 @@ def test_direct_flood_leaves_disk_space_to_other_metrics_and_epochs(create_scena
     scenario.check_promises()
 
 
-def test_relayed_flood_leaves_disk_space_to_the_next_epoch_and_drains_into_the_reserve(create_scenario):
+def upload_flood(scenario, metric):
+    """Uploads random reports of `metric` to each relay, and returns how many were confirmed."""
+    assert scenario.schedule.get_current_epoch() == 0
+    endpoints, confirmed_count = scenario.cluster.endpoints, 0
+    for url in endpoints.relay_urls:
+        reports = generate_random_reports(metric)
+        body = scenario.uploader.encrypt_reports(reports).encode_body()
+        count = len(reports) * (endpoints.send_request(f"{url}/v1/uploads", body).status == 200)
+        scenario.client.recorder.record_event(Background(len(reports), count))
+        confirmed_count += count
+    return confirmed_count
+
+
+def test_relayed_flood_of_one_metric_stops_neither_the_other_metrics_nor_the_close(create_scenario):
     scenario = start_small_disks(create_scenario)
     cluster = scenario.cluster
-
-    def flood_until(cause_text):
-        while not has_cause(cluster, cause_text):
-            assert scenario.schedule.get_current_epoch() == 0
-            for url in cluster.endpoints.relay_urls:
-                reports = generate_random_reports()
-                body = scenario.uploader.encrypt_reports(reports).encode_body()
-                is_confirmed = cluster.endpoints.send_request(f"{url}/v1/uploads", body).status == 200
-                scenario.client.recorder.record_event(Background(len(reports), len(reports) * is_confirmed))
-
-    flood_until(FLOODED_METRIC.name)
+    while not has_cause(cluster, FLOODED_METRIC.name):
+        upload_flood(scenario, FLOODED_METRIC)
     check_both_paths(scenario)
-    flood_until("are refused")
+    # Stored, these would take the disks far below the limit at which the whole epoch is refused.
+    excess_count = 0
+    while excess_count < 80_000:
+        excess_count += upload_flood(scenario, FLOODED_METRIC)
+    check_both_paths(scenario)
+    assert scenario.schedule.get_current_epoch() == 0
+    assert not has_cause(cluster, "are refused")
+    assert cluster.sum_relay_series("pending_envelopes") > excess_count / 2
+    sleep_until(scenario.schedule.get_end_time(0) + 2)
+    check_both_paths(scenario)
+    scenario.wait_for_deletion(0)
+    scenario.check_promises()
+
+
+def test_relayed_flood_leaves_disk_space_to_the_next_epoch_and_drains_into_the_reserve(create_scenario):
+    """Two metrics are flooded equally, so only their epoch exceeds its share."""
+    scenario = start_small_disks(create_scenario)
+    cluster = scenario.cluster
+    cluster.register_metric(SECOND_FLOODED_METRIC)
+    while not has_cause(cluster, "are refused"):
+        upload_flood(scenario, FLOODED_METRIC)
+        upload_flood(scenario, SECOND_FLOODED_METRIC)
     scenario.upload_cohort()
     sleep_until(scenario.schedule.get_end_time(0) + 2)
     check_both_paths(scenario)

@@ -7,18 +7,23 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use asterism_cluster_api::{Cause, CauseCode, ScarceResource};
-use asterism_protocol::Epoch;
+use asterism_cluster_api::{Cause, CauseCode, ClusterView, ScarceResource};
+use asterism_envelope::{BatchQuery, DeliveryResult};
+use asterism_protocol::{Epoch, append_to_batch, parse_batch};
 use parking_lot::Mutex;
 
 use crate::Context;
-use crate::ingest::catalog::ValidReport;
+use crate::ingest::catalog::{Catalog, ReportSource, ValidReport};
 use crate::rejection::Rejection;
 
 /// A flow's share is `MIN_SHARE_BYTES` plus this multiple of the mean of the other flows.
 const SHARE_MULTIPLIER: u64 = 8;
 const MIN_SHARE_BYTES: u64 = 1 << 20;
 const HALF_LIFE: Duration = Duration::from_secs(1);
+
+/// The verdict on a batch whose excess flows are left out. A cluster with a metric has a higher
+/// revision, so the relay keeps the envelopes, continues, and sends them again after a final verdict.
+pub(crate) const DEFERRAL_VERDICT: DeliveryResult = DeliveryResult::Provisional(0);
 
 /// An epoch and a metric index.
 type Flow = (Epoch, u32);
@@ -39,7 +44,6 @@ struct Account {
 /// What is refused now.
 #[derive(Default)]
 pub(crate) struct ExcessFlows {
-    /// Only their direct reports are refused.
     flows: Vec<(Flow, ScarceResource)>,
     epochs: Vec<Epoch>,
 }
@@ -57,7 +61,43 @@ impl ExcessFlows {
         }
     }
 
-    pub fn check_epoch(&self, epoch: Epoch) -> Result<(), Rejection> {
+    /// Returns the flows to leave out of a relay's batch, if any, or refuses the batch. Neither depends
+    /// on the envelopes, because that would tell the relay their metrics.
+    pub fn plan_deferral(mut self, view: &ClusterView, query: &BatchQuery) -> Result<Option<Self>, Rejection> {
+        if self.flows.is_empty() {
+            return self.check_epoch(query.epoch).map(|()| None);
+        }
+        let is_draining = (view.epochs.get(&query.epoch)).is_some_and(|epoch| epoch.is_draining);
+        // The close waits for a draining epoch's reports, so they may use more of the disk.
+        let min_scarcity = match is_draining {
+            true => ScarceResource::CriticalDiskSpace,
+            false => ScarceResource::DiskSpace,
+        };
+        let carried_epochs = view.list_carried_epochs(query.epoch);
+        self.flows.retain(|&((epoch, _), resource)| {
+            query.accepts_provisional && resource >= min_scarcity && carried_epochs.contains(&epoch)
+        });
+        // The other flows of a drain come before the next epoch, so that a forced close has them.
+        if self.flows.is_empty() || !is_draining {
+            self.check_epoch(query.epoch)?;
+        }
+        self.epochs.clear();
+        Ok((!self.flows.is_empty()).then_some(self))
+    }
+
+    /// Returns `batch` without the reports of these flows.
+    pub fn remove_reports(&self, catalog: &Catalog, batch: &[u8]) -> Result<Vec<u8>, Rejection> {
+        let mut output = Vec::new();
+        for bytes in parse_batch(batch)? {
+            let report = catalog.validate_report(bytes, ReportSource::Envelope);
+            if !report.is_ok_and(|report| self.check_report(report).is_err()) {
+                append_to_batch(&mut output, bytes);
+            }
+        }
+        Ok(output)
+    }
+
+    fn check_epoch(&self, epoch: Epoch) -> Result<(), Rejection> {
         match self.epochs.contains(&epoch) {
             true => Err(Rejection::EpochShareExceeded(epoch)),
             false => Ok(()),
@@ -151,9 +191,13 @@ pub(crate) async fn maintain_accounts(context: Arc<Context>) {
             account.recent_bytes /= 2;
             let metric = view.metrics.get(metric_index as usize);
             if let Some((resource, metric)) = account.exceeded_resource.take().zip(metric) {
+                let effect = match resource {
+                    ScarceResource::Credit => "",
+                    _ => ". Its other reports wait at the relays",
+                };
                 let message = format!(
                     "A collector refuses the direct reports of metric {}, which exceeds its share \
-                     while {resource}",
+                     while {resource}{effect}",
                     metric.name()
                 );
                 causes.push(Cause::new(CauseCode::IntakeRefused, message).with_epochs([epoch]));

@@ -17,6 +17,7 @@ use hyper::header::HeaderValue;
 use crate::Collector;
 use crate::ingest::admission::AdmittedBody;
 use crate::ingest::catalog::ReportSource;
+use crate::ingest::fair_share::DEFERRAL_VERDICT;
 use crate::ingest::opening::Opening;
 use crate::rejection::Rejection;
 use crate::server::envelopes::EnvelopeOpener;
@@ -164,11 +165,10 @@ impl Collector {
                 view.list_carried_epochs(query.epoch),
                 revision.unwrap_or(view.revision),
                 view.select_verdict(&query, revision),
+                (self.context.find_excess_flows()).plan_deferral(view, &query)?,
             ))
         });
-        // A refusal that depended on the envelopes would tell the relay their metrics.
-        let precondition = (opener.as_ref().map_err(|&rejection| rejection))
-            .and_then(|_| self.context.find_excess_flows().check_epoch(query.epoch));
+        let precondition = opener.as_ref().map(drop).map_err(|&rejection| rejection);
         let body = self
             .context
             .admit_body(
@@ -178,8 +178,12 @@ impl Collector {
                 precondition,
             )
             .await?;
-        let (opener, carried_epochs, revision, verdict) = opener?;
-        let reports = self.open_envelopes(&opener, &carried_epochs, body).await?;
+        let (opener, carried_epochs, revision, mut verdict, deferred_flows) = opener?;
+        let mut reports = self.open_envelopes(&opener, &carried_epochs, body).await?;
+        if let Some(flows) = deferred_flows {
+            let others = flows.remove_reports(&self.catalog.get_snapshot(), &reports.bytes)?;
+            (reports, verdict) = (reports.replace_bytes(others.into()), DEFERRAL_VERDICT);
+        }
         // The relay has confirmed these reports long ago, so no client sees the response time.
         let statuses = self
             .ingest_batch(

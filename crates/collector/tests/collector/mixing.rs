@@ -484,6 +484,43 @@ async fn scarce_disk_space_refuses_the_flooded_metric_and_then_its_epoch() {
 }
 
 #[tokio::test]
+async fn flooded_metric_waits_at_the_relay_while_the_rest_of_its_batch_counts() {
+    use ScarceResource::{Credit, CriticalDiskSpace, DiskSpace};
+    let mixing = MixingFixture::start().await;
+    let fixture = &mixing.fixture;
+    fixture.post_batch(&vec![create_report(EPOCH, 0); 5000]).await;
+    let count_accepted = || fixture.cluster.shards.lock_epoch(EPOCH).sum_counters().accepted;
+    let post_reports = async |reports: &[Vec<u8>]| {
+        let path = format!("{ENVELOPES_PATH}?epoch={EPOCH}&revision={REVISION}&provisional=1");
+        let request = fixture.client.post(fixture.build_url(&path));
+        let body = match reports {
+            [] => Vec::new(),
+            _ => encode_batch(&mixing.seal_reports(EPOCH, reports)),
+        };
+        request.body(body).bearer_auth(RELAY_TOKEN).send().await.unwrap()
+    };
+    let (deferred, committed) = (Some("provisional; revision=0"), Some("committed; revision=2"));
+    for (client, resource, is_draining, verdict, accepted_count) in [
+        (1, Credit, false, committed, 2),
+        (2, DiskSpace, false, deferred, 1),
+        (3, CriticalDiskSpace, false, None, 0),
+        (4, DiskSpace, true, committed, 2),
+        (5, CriticalDiskSpace, true, deferred, 1),
+    ] {
+        *fixture.cluster.scarce_resource.write() = Some(resource);
+        fixture.update_view(|view| view.epochs.get_mut(&EPOCH).unwrap().is_draining = is_draining);
+        // Neither the verdict nor its absence depends on the envelopes.
+        wait_until(async || get_verdict(&post_reports(&[]).await).1 == verdict).await;
+        let initial_count = count_accepted();
+        let other_metric = Measurement::new(1, EPOCH, ["a", "b", "c"]).seal_report(client, 0);
+        for report in [create_report(EPOCH, client), other_metric] {
+            assert_eq!(get_verdict(&post_reports(&[report]).await).1, verdict, "client={client}");
+        }
+        wait_until(async || count_accepted() == initial_count + accepted_count).await;
+    }
+}
+
+#[tokio::test]
 async fn refused_reports_do_not_count_toward_the_share_of_disk_space() {
     let fixture = Fixture::start();
     let reports = vec![create_report(EPOCH, 0); 5000];
