@@ -251,7 +251,9 @@ impl DiskMonitor {
     /// whole block, and the many small ones of a close must fit into what the reserve file has released.
     pub fn should_batch_write(&self, context: &Context, size_bytes: u64) -> bool {
         (1..BLOCK_BYTES).contains(&size_bytes)
-            && self.measured_bytes.is_some_and(|bytes| bytes < 2 * self.reserve_file.base_bytes())
+            && self
+                .measured_bytes
+                .is_some_and(|bytes| bytes < 2 * self.reserve_file.base_bytes())
             && !context.is_heartbeat_tick()
     }
 

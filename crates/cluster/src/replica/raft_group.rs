@@ -142,9 +142,15 @@ impl RaftGroup {
         };
         let exponent = failure_count.min(MAX_ELECTION_BACKOFF.ilog2().into());
         let mut timeout_ticks = self.election_timeout_ticks << exponent;
-        (self.commit_timer).handle_tick(raft.term, raft.raft_log.last_index(), raft.raft_log.committed);
+        (self.commit_timer).handle_tick(
+            raft.term,
+            raft.raft_log.last_index(),
+            raft.raft_log.committed,
+        );
         // A vote needs the fsyncs of a majority, as a commit does, and a further term would discard it.
-        let is_voting = raft.term > self.last_leader_term && raft.vote != raft::INVALID_ID && raft.state != StateRole::PreCandidate;
+        let is_voting = raft.term > self.last_leader_term
+            && raft.vote != raft::INVALID_ID
+            && raft.state != StateRole::PreCandidate;
         if is_voting && self.commit_timer.last_ticks >= ELECTION_TICKS.end {
             let vote_ticks = (2 * self.commit_timer.last_ticks).min(MAX_VOTE_TICKS);
             timeout_ticks = timeout_ticks.max(self.election_timeout_ticks + vote_ticks);

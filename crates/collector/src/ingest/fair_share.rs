@@ -63,7 +63,11 @@ impl ExcessFlows {
 
     /// Returns the flows to leave out of a relay's batch, if any, or refuses the batch. Neither depends
     /// on the envelopes, because that would tell the relay their metrics.
-    pub fn plan_deferral(mut self, view: &ClusterView, query: &BatchQuery) -> Result<Option<Self>, Rejection> {
+    pub fn plan_deferral(
+        mut self,
+        view: &ClusterView,
+        query: &BatchQuery,
+    ) -> Result<Option<Self>, Rejection> {
         if self.flows.is_empty() {
             return self.check_epoch(query.epoch).map(|()| None);
         }

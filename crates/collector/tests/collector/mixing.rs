@@ -488,8 +488,17 @@ async fn flooded_metric_waits_at_the_relay_while_the_rest_of_its_batch_counts() 
     use ScarceResource::{Credit, CriticalDiskSpace, DiskSpace};
     let mixing = MixingFixture::start().await;
     let fixture = &mixing.fixture;
-    fixture.post_batch(&vec![create_report(EPOCH, 0); 5000]).await;
-    let count_accepted = || fixture.cluster.shards.lock_epoch(EPOCH).sum_counters().accepted;
+    fixture
+        .post_batch(&vec![create_report(EPOCH, 0); 5000])
+        .await;
+    let count_accepted = || {
+        fixture
+            .cluster
+            .shards
+            .lock_epoch(EPOCH)
+            .sum_counters()
+            .accepted
+    };
     let post_reports = async |reports: &[Vec<u8>]| {
         let path = format!("{ENVELOPES_PATH}?epoch={EPOCH}&revision={REVISION}&provisional=1");
         let request = fixture.client.post(fixture.build_url(&path));
@@ -497,9 +506,17 @@ async fn flooded_metric_waits_at_the_relay_while_the_rest_of_its_batch_counts() 
             [] => Vec::new(),
             _ => encode_batch(&mixing.seal_reports(EPOCH, reports)),
         };
-        request.body(body).bearer_auth(RELAY_TOKEN).send().await.unwrap()
+        request
+            .body(body)
+            .bearer_auth(RELAY_TOKEN)
+            .send()
+            .await
+            .unwrap()
     };
-    let (deferred, committed) = (Some("provisional; revision=0"), Some("committed; revision=2"));
+    let (deferred, committed) = (
+        Some("provisional; revision=0"),
+        Some("committed; revision=2"),
+    );
     for (client, resource, is_draining, verdict, accepted_count) in [
         (1, Credit, false, committed, 2),
         (2, DiskSpace, false, deferred, 1),
@@ -514,7 +531,11 @@ async fn flooded_metric_waits_at_the_relay_while_the_rest_of_its_batch_counts() 
         let initial_count = count_accepted();
         let other_metric = Measurement::new(1, EPOCH, ["a", "b", "c"]).seal_report(client, 0);
         for report in [create_report(EPOCH, client), other_metric] {
-            assert_eq!(get_verdict(&post_reports(&[report]).await).1, verdict, "client={client}");
+            assert_eq!(
+                get_verdict(&post_reports(&[report]).await).1,
+                verdict,
+                "client={client}"
+            );
         }
         wait_until(async || count_accepted() == initial_count + accepted_count).await;
     }

@@ -54,7 +54,9 @@ impl ReplicaSet {
             let size_bytes = log.end_position() - log.durable_position();
             if log_id != LogId::Metadata && !disk.admit_shard_write(context, size_bytes) {
                 log.postpone_write(context.now_ms());
-            } else if !disk.should_batch_write(context, size_bytes) && let Some(write) = log.poll_write(context.now_ms()) {
+            } else if !disk.should_batch_write(context, size_bytes)
+                && let Some(write) = log.poll_write(context.now_ms())
+            {
                 disk.record_log_write(size_bytes);
                 context.start_job(Task::WriteLog(log_id, disk_id, Box::new(write)));
             }
