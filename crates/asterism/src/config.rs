@@ -20,6 +20,9 @@ use crate::terminal::format_list;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
+    /// The file that [`Self::load`] has read.
+    #[serde(skip)]
+    pub path: PathBuf,
     pub data_directory: PathBuf,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub allow_unerasable_storage: bool,
@@ -75,6 +78,7 @@ pub enum LogFormat {
 impl Default for Config {
     fn default() -> Self {
         Self {
+            path: PathBuf::new(),
             data_directory: "data".into(),
             allow_unerasable_storage: false,
             log: LogConfig::default(),
@@ -97,6 +101,7 @@ impl Config {
             .validate_sections()
             .with_context(|| format!("{} is invalid", path.display()))?;
         config.resolve_paths(path.parent().unwrap_or(Path::new("")));
+        config.path = path.into();
         Ok(config)
     }
 

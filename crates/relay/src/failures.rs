@@ -29,10 +29,20 @@ pub(crate) struct Failure {
 impl FailureTable {
     /// The `servers` count as failed until their first result.
     pub fn new(role: &'static str, servers: &[String]) -> Self {
+        let failures = watch::Sender::default();
+        let table = Self { role, failures };
+        servers.iter().for_each(|server| table.add_server(server));
+        table
+    }
+
+    /// `server` counts as failed until its first result.
+    pub fn add_server(&self, server: &str) {
         let failure = Failure::from(io::Error::other("no request has ended"));
-        let failures = (servers.iter()).map(|server| (server.clone(), failure.clone()));
-        let failures = watch::Sender::new(failures.collect());
-        Self { role, failures }
+        (self.failures).send_modify(|failures| drop(failures.insert(server.into(), failure)));
+    }
+
+    pub fn remove_server(&self, server: &str) {
+        (self.failures).send_modify(|failures| drop(failures.remove(server)));
     }
 
     /// Records `result`, and logs it if it differs from the previous one.

@@ -21,7 +21,7 @@ mod upstream;
 use std::convert::Infallible;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use asterism_credentials::TokenFileError;
 use asterism_http::upstream::UpstreamError;
@@ -92,7 +92,7 @@ pub fn start_relay(
     }
     let relay_registry = registry.sub_registry_with_prefix("relay");
     let relay = Arc::new(Relay::new(
-        gateways,
+        gateways.clone(),
         mixing,
         EvaluationForwarder::watch(&config.forwarding_path)?,
         &config.rate_limit,
@@ -106,9 +106,9 @@ pub fn start_relay(
             }
         }
         None => {
-            for url in relay.gateways.upstream.base_urls() {
-                polls.spawn(relay.gateways.clone().poll_gateway(url.clone()));
-            }
+            let gateways = gateways.clone();
+            polls
+                .spawn((gateways.clone()).run_polls(move |url| gateways.clone().poll_gateway(url)));
         }
     }
     listener.register_metrics(relay_registry);
@@ -138,6 +138,7 @@ pub fn start_relay(
     Ok(RunningRelay {
         url,
         metrics_url,
+        gateways: GatewayList(Arc::downgrade(&gateways)),
         task,
     })
 }
@@ -163,7 +164,19 @@ fn serve_private_listener<
 pub struct RunningRelay {
     url: String,
     metrics_url: Option<String>,
+    gateways: GatewayList,
     task: JoinHandle<Result<(), ListenerError>>,
+}
+
+/// The collectors of a running relay.
+#[derive(Clone, Debug)]
+pub struct GatewayList(Weak<Gateways>);
+
+impl GatewayList {
+    /// Replaces [`RelayConfig::gateway_urls`]. After an error, the previous list stays.
+    pub fn set_urls(&self, urls: &[String]) -> Result<(), RelayError> {
+        (self.0.upgrade()).map_or(Ok(()), |gateways| gateways.set_urls(urls))
+    }
 }
 
 impl RunningRelay {
@@ -175,6 +188,11 @@ impl RunningRelay {
     /// The base URL of `metrics_listener`.
     pub fn metrics_url(&self) -> Option<&str> {
         self.metrics_url.as_deref()
+    }
+
+    /// The collectors to which it sends.
+    pub fn gateways(&self) -> &GatewayList {
+        &self.gateways
     }
 
     /// Returns once shutdown was requested and the requests in progress were answered.

@@ -12,8 +12,6 @@ use reqwest::{Method, RequestBuilder};
 
 /// Servers that share a CA and a token.
 pub(crate) struct Upstream {
-    /// Without a trailing slash.
-    base_urls: Vec<String>,
     client: ReloadingClient,
     token_file: Option<TokenFile>,
 }
@@ -25,18 +23,11 @@ impl Upstream {
         token_file: Option<TokenFile>,
         timeout: Duration,
     ) -> Result<Self, UpstreamError> {
-        let base_urls = base_urls.iter().map(|url| parse_base_url(url));
-        let base_urls = base_urls.collect::<Result<Vec<_>, _>>()?;
         let urls = Vec::from_iter(base_urls.iter().flat_map(|url| url.parse()));
         Ok(Self {
-            base_urls,
             client: ReloadingClient::watch(&urls, ca_certificate_path, timeout)?,
             token_file,
         })
-    }
-
-    pub fn base_urls(&self) -> &[String] {
-        &self.base_urls
     }
 
     /// Identifies the token that requests present now.

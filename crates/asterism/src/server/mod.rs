@@ -3,6 +3,7 @@
 mod certificate_expiry;
 mod curve_backend;
 mod data_directory;
+mod gateway_urls;
 mod logging;
 mod node;
 mod resource_budget;
@@ -93,6 +94,7 @@ async fn run_services(mut config: Config, shutdown: CancellationToken) -> Result
             metrics_url = relay.metrics_url(),
             "relay is listening"
         );
+        gateway_urls::follow_gateway_urls(config.path, relay.gateways().clone())?;
         relay.wait_until_stopped().await?;
     }
     Ok(())

@@ -72,19 +72,14 @@ impl Gateways {
 
     /// Updates every relay of `directory`, and tells the operator what remains to do.
     pub fn update_relays(&self, directory: &Path) -> Result<()> {
-        let mut needs_restart = false;
         for relay_directory in layout::list_relay_directories(directory)? {
             self.write_credentials(&relay_directory)?;
             let urls = self.urls.iter().collect();
-            needs_restart |= set_config_value(&relay_directory, "relay.gateway_urls", urls)?;
+            set_config_value(&relay_directory, "relay.gateway_urls", urls)?;
         }
-        let next_step = match needs_restart {
-            true => "Restart one relay at a time, and wait until its /healthz answers 200.",
-            false => {
-                "They need a restart only if they have had none since relay.gateway_urls last changed."
-            }
-        };
-        eprintln!("Updated each relay-N. Copy its files to relays on other machines. {next_step}");
+        eprintln!(
+            "Updated each relay-N. Copy its files to relays on other machines. They need no restart."
+        );
         Ok(())
     }
 }

@@ -140,18 +140,6 @@ async fn running_cluster_with_the_files_of_release_0_1_gets_relays() {
         .await;
 }
 
-/// `numbers` are the first relays of `cluster.json`, in their order.
-async fn restart_relays(cluster: &mut TestCluster, numbers: &[usize]) {
-    for (number, url) in numbers.iter().zip(cluster.load_file().relay_urls) {
-        let name = format!("relay-{number}");
-        cluster.terminate_process(&name).await;
-        cluster.start_process(&name);
-        cluster
-            .wait_for_response(&format!("{url}/healthz"), 200, &[])
-            .await;
-    }
-}
-
 #[tokio::test]
 async fn confirmed_reports_survive_the_replacement_of_a_relay_and_of_every_collector() {
     let options =
@@ -187,13 +175,12 @@ async fn confirmed_reports_survive_the_replacement_of_a_relay_and_of_every_colle
         .run_command("node add --role collector")
         .await;
     cluster.start_missing_processes().await;
-    for expected in ["Restart one relay at a time", "if they have had none since"] {
+    for _ in 0..2 {
         let output = cluster.directory.collect_output("node remove 2").await;
-        let has_message = String::from_utf8_lossy(&output.stderr).contains(expected);
+        let has_message = String::from_utf8_lossy(&output.stderr).contains("need no restart");
         assert!(output.status.success() && has_message, "{output:?}");
     }
     cluster.kill_processes(&["node-2"]).await;
-    restart_relays(&mut cluster, &[1, 3]).await;
 
     let new_release = ClientRelease::build(&cluster).await;
     assert_ne!(new_release.config.relay_urls, old_release.config.relay_urls);

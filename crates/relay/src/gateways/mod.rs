@@ -2,6 +2,7 @@
 
 mod distances;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -9,11 +10,13 @@ use std::time::{Duration, Instant};
 use asterism_http::upstream::HttpVersion;
 use parking_lot::Mutex;
 use reqwest::{Method, RequestBuilder, Response};
+use tokio::sync::watch;
+use tokio_util::task::AbortOnDropHandle;
 
 use self::distances::Distances;
 use crate::failures::{Failure, FailureTable, Failures, check_status};
 use crate::stalls::StallBackoffs;
-use crate::upstream::{Upstream, watch_token_file};
+use crate::upstream::{Upstream, parse_base_url, watch_token_file};
 use crate::{RelayConfig, RelayError};
 
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -21,6 +24,8 @@ pub(crate) const POLL_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) struct Gateways {
     pub upstream: Upstream,
+    /// The base URLs of the collectors, without a trailing slash. There is at least one.
+    urls: watch::Sender<Arc<[String]>>,
     /// The results of the last polls.
     pub health: FailureTable,
     backoffs: Mutex<StallBackoffs<String>>,
@@ -33,15 +38,17 @@ pub(crate) struct Gateways {
 impl Gateways {
     pub fn new(config: &RelayConfig) -> Result<Self, RelayError> {
         let token_file = config.gateway_token_path.as_deref().map(watch_token_file);
+        let urls = parse_gateway_urls(&config.gateway_urls)?;
         let upstream = Upstream::new(
-            &config.gateway_urls,
+            &urls,
             config.gateway_ca_certificate_path.as_deref(),
             token_file.transpose().map_err(RelayError::GatewayToken)?,
             Duration::from_millis(config.gateway_timeout_ms),
         );
         let upstream = upstream.map_err(RelayError::Gateway)?;
         Ok(Self {
-            health: FailureTable::new("collector", upstream.base_urls()),
+            health: FailureTable::new("collector", &urls),
+            urls: watch::Sender::new(urls),
             upstream,
             backoffs: Mutex::default(),
             distances: Mutex::default(),
@@ -50,8 +57,45 @@ impl Gateways {
         })
     }
 
+    /// Replaces the list of collectors. A new one gets requests after its first successful poll.
+    pub fn set_urls(&self, urls: &[String]) -> Result<(), RelayError> {
+        let (urls, previous_urls) = (parse_gateway_urls(urls)?, self.get_urls());
+        if urls != previous_urls {
+            tracing::info!(?urls, "relay.gateway_urls has changed");
+            let new_urls = urls.iter().filter(|url| !previous_urls.contains(url));
+            new_urls.for_each(|url| self.health.add_server(url));
+            self.urls.send_replace(urls);
+        }
+        Ok(())
+    }
+
+    fn get_urls(&self) -> Arc<[String]> {
+        self.urls.borrow().clone()
+    }
+
+    /// Runs forever, and keeps one task of `poll_gateway` for each collector in the list.
+    pub async fn run_polls<F: Future<Output = ()> + Send + 'static>(
+        self: Arc<Self>,
+        poll_gateway: impl Fn(String) -> F,
+    ) {
+        let (mut changes, mut tasks) = (self.urls.subscribe(), BTreeMap::new());
+        loop {
+            let urls = changes.borrow_and_update().clone();
+            for (url, task) in tasks.extract_if(.., |url, _| !urls.contains(url)) {
+                drop(task);
+                self.health.remove_server(&url);
+            }
+            for url in urls.iter() {
+                (tasks.entry(url.clone())).or_insert_with(|| {
+                    AbortOnDropHandle::new(tokio::spawn(poll_gateway(url.clone())))
+                });
+            }
+            changes.changed().await.expect("self has the sender");
+        }
+    }
+
     pub fn count_healthy_gateways(&self) -> usize {
-        self.health.count_healthy(self.upstream.base_urls().iter())
+        self.health.count_healthy(self.get_urls().iter())
     }
 
     /// Returns whether every collector fails, and one of them because of a token or a certificate.
@@ -97,8 +141,9 @@ impl Gateways {
     ) -> reqwest::Result<Response> {
         let request_number = self.request_count.fetch_add(1, Relaxed);
         let mut failures = self.health.failures.subscribe();
-        let mut untried_urls = Vec::from_iter(self.upstream.base_urls());
-        let mut url = (self.take_candidate(&mut untried_urls, request_number))
+        let all_urls = self.get_urls();
+        let mut untried_urls = Vec::from_iter(all_urls.iter());
+        let mut url = (self.take_candidate(&all_urls, &mut untried_urls, request_number))
             .expect("gateway_urls is not empty");
         loop {
             let request = (self.upstream).build_request(version, Method::POST, url, path);
@@ -127,7 +172,7 @@ impl Gateways {
                 _ = failures.wait_for(has_better_candidate) => None,
             };
             match (
-                self.take_candidate(&mut untried_urls, request_number),
+                self.take_candidate(&all_urls, &mut untried_urls, request_number),
                 error,
             ) {
                 (None, Some(error)) => return Err(error),
@@ -145,12 +190,13 @@ impl Gateways {
     /// near one at which no request has stalled.
     fn take_candidate<'a>(
         &self,
+        all_urls: &[String],
         urls: &mut Vec<&'a String>,
         request_number: usize,
     ) -> Option<&'a String> {
         let failures = self.health.failures.borrow();
         let is_healthy = |url: &String| !failures.contains_key(url);
-        let is_any_healthy = self.upstream.base_urls().iter().any(is_healthy);
+        let is_any_healthy = all_urls.iter().any(is_healthy);
         let mut candidates = urls.clone();
         candidates.retain(|url| !is_any_healthy || is_healthy(url));
         (self.backoffs.lock()).filter_collectors(&mut candidates, self.read_time_ms());
@@ -159,4 +205,12 @@ impl Gateways {
         urls.retain(|&other| other != url);
         Some(url)
     }
+}
+
+fn parse_gateway_urls(urls: &[String]) -> Result<Arc<[String]>, RelayError> {
+    if urls.is_empty() {
+        return Err(RelayError::NoGateway);
+    }
+    let urls = urls.iter().map(|url| parse_base_url(url));
+    urls.collect::<Result<_, _>>().map_err(RelayError::Gateway)
 }

@@ -34,9 +34,9 @@ impl Mixing {
         let mut times = ConditionTimes::default();
         let mut status = self.spool.get_status();
         let syncs = watch::Sender::new(self.build_sync(&status, &mut times));
-        for url in self.environment.gateways.upstream.base_urls() {
-            tasks.spawn(self.clone().poll_gateway(url.clone(), syncs.subscribe()));
-        }
+        let (mixing, receiver) = (self.clone(), syncs.subscribe());
+        let poll_gateway = move |url| mixing.clone().poll_gateway(url, receiver.clone());
+        tasks.spawn(self.environment.gateways.clone().run_polls(poll_gateway));
         tasks.spawn(async move {
             for check_index in (0..POLL_INTERVAL.as_millis() / CHECK_INTERVAL.as_millis()).cycle() {
                 tokio::time::sleep(CHECK_INTERVAL).await;
