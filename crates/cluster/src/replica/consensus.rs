@@ -139,9 +139,10 @@ impl Consensus {
                 }
                 return Ok(());
             }
-            // A transfer blocks proposals until the follower has caught up.
+            // A transfer blocks proposals until the follower has caught up. Its request shows that it
+            // is active, even just after a quorum check, with which each repetition may coincide.
             MessageType::MsgTransferLeader
-                if !self.raft.is_leader() || !self.is_follower_current(ReplicaId(message.from)) =>
+                if !self.raft.is_leader() || !self.has_current_log(ReplicaId(message.from)) =>
             {
                 return Ok(());
             }

@@ -15,11 +15,15 @@ const MAX_LAG_ENTRY_COUNT: u64 = 64;
 impl Consensus {
     pub fn is_follower_current(&self, replica: ReplicaId) -> bool {
         replica == self.id
-            || self.raft.get_member(replica).is_some_and(|progress| {
-                progress.is_replicating
-                    && progress.is_recently_active
-                    && progress.matched_index + MAX_LAG_ENTRY_COUNT >= self.raft.commit_index()
-            })
+            || self.has_current_log(replica)
+                && (self.raft.get_member(replica)).is_some_and(|own| own.is_recently_active)
+    }
+
+    pub(super) fn has_current_log(&self, follower: ReplicaId) -> bool {
+        self.raft.get_member(follower).is_some_and(|progress| {
+            progress.is_replicating
+                && progress.matched_index + MAX_LAG_ENTRY_COUNT >= self.raft.commit_index()
+        })
     }
 
     /// Transfers the leadership to a voter that is caught up, if there is one. Repeated calls try
