@@ -31,8 +31,8 @@ impl Resolve for DirectoryResolver {
     }
 }
 
-/// Makes 10 new clients report.
-async fn report_through_shared_names(config: &ClientConfig, resolver: &Arc<DirectoryResolver>) {
+/// Returns 10 new clients that share their connections.
+fn open_clients(config: &ClientConfig, resolver: &Arc<DirectoryResolver>) -> Vec<Client> {
     let pem = config.root_certificates.as_ref().unwrap();
     let builder = (reqwest::Client::builder()
         .no_proxy()
@@ -41,7 +41,7 @@ async fn report_through_shared_names(config: &ClientConfig, resolver: &Arc<Direc
     let transport = Arc::new(HttpTransport::from(builder.build().unwrap()));
     let open_client =
         |_| Client::open(config.clone(), transport.clone(), MemoryStore::default()).unwrap();
-    Fleet::send_reports(&Vec::from_iter((0..10).map(open_client)), "a/b/c").await;
+    Vec::from_iter((0..10).map(open_client))
 }
 
 #[tokio::test]
@@ -67,11 +67,17 @@ async fn shipped_clients_report_while_every_relay_and_replica_is_replaced() {
     assert_eq!(config.randomness_urls, ["https://replicas.invalid"]);
 
     let resolver = Arc::new(DirectoryResolver(cluster.directory.get_path("")));
-    let (is_finished, mut client_count) = (Cell::new(false), 0);
+    // These keep their connections and their view of the servers. Each new value needs an evaluation.
+    let running_clients = open_clients(&config, &resolver);
+    let (is_finished, round_count) = (Cell::new(false), Cell::new(0));
+    let send_round = async || {
+        Fleet::send_reports(&open_clients(&config, &resolver), "a/b/c").await;
+        Fleet::send_reports(&running_clients, &format!("a/b/{}", round_count.get())).await;
+        round_count.update(|count| count + 1);
+    };
     let send_load = async {
-        while !is_finished.get() || client_count < 20 {
-            report_through_shared_names(&config, &resolver).await;
-            client_count += 10;
+        while !is_finished.get() || round_count.get() < 4 {
+            send_round().await;
         }
     };
     tokio::join!(send_load, async {
@@ -96,11 +102,11 @@ async fn shipped_clients_report_while_every_relay_and_replica_is_replaced() {
         .run_command("relay disable-forwarding")
         .await;
     wait_for_forwarding(&cluster, false).await;
-    report_through_shared_names(&config, &resolver).await;
-    client_count += 10;
-    cluster
-        .wait_for_rows(0, &build_rows("a/b/c", client_count, client_count))
-        .await;
+    send_round().await;
+    let client_count = 10 * round_count.get();
+    let mut rows = build_rows("a/b/c", client_count, client_count);
+    rows.extend(build_rows("a/b", client_count + 10, 2 * client_count));
+    cluster.wait_for_rows(0, &rows).await;
 }
 
 #[tokio::test]
