@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::EpochVector;
 
-/// Up to this many storage nodes, every node holds every shard, unless a replication factor is set
-/// or one zone would then hold half of the replicas.
+/// Up to this many storage nodes, shards survive any minority of them, unless a replication factor
+/// is set or one zone would then hold half of the replicas.
 pub const MAX_FULL_REPLICA_COUNT: usize = 5;
 
 /// The number of a node, from 1. The number of a removed node is never reused.

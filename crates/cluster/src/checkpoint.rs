@@ -97,6 +97,15 @@ impl Checkpoint {
         )
     }
 
+    /// Returns the total size of the files. One that cannot be opened counts as empty.
+    pub fn estimate_size_bytes(&self, disk: &dyn Disk, replica_directory: &Path) -> u64 {
+        let paths = self.get_file_paths(replica_directory);
+        (paths
+            .iter()
+            .flat_map(|path| disk.open_file(path)?.get_size()))
+        .sum()
+    }
+
     pub fn get_file_paths(&self, replica_directory: &Path) -> Vec<PathBuf> {
         let directory = layout::get_file_set_directory(replica_directory, self.file_set);
         self.files

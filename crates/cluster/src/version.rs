@@ -144,7 +144,7 @@ impl Versioned for Change {
         match self {
             Self::Admin(command) => command.get_required_version(),
             Self::Relay(_, change) => change.get_required_version(),
-            Self::SetNamedSeedGeneration(..) => FormatVersion::V5,
+            Self::SetNamedSeedGeneration(..) | Self::SetShardWeights(..) => FormatVersion::V5,
             Self::SetDiskId(..)
             | Self::AdvanceTime(_)
             | Self::CreateEpoch(..)

@@ -5,7 +5,9 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use asterism_cluster_api::{ClusterStatus, Member, NodeId};
+use asterism_cluster_api::{
+    ClusterStatus, MAX_FULL_REPLICA_COUNT, Member, NodeId, find_zone_tolerant_count,
+};
 use asterism_deployment::{ClusterFile, StatusError};
 use clap::{Args, Subcommand};
 use reqwest::Method;
@@ -111,11 +113,35 @@ async fn add_node(arguments: AddArguments) -> Result<()> {
     save_cluster_file(directory, &file)?;
     publish_gateways(directory)?;
     fs::remove_file(node_directory.join(layout::PENDING_MEMBER_FILE))?;
+    if raises_replica_count(&status, &plan.to_member()) {
+        eprintln!(
+            "With node {id}, each shard gets {MAX_FULL_REPLICA_COUNT} replicas. The cluster then \
+             survives two failed nodes, but every node stores all reports. To add capacity instead, \
+             run `asterism settings --replication-factor 3` before you start it."
+        );
+    }
     print_line(format_args!(
         "Added node {id}. Start it on {} with: asterism serve --config {}",
         plan.endpoint.host,
         node_directory.join(layout::CONFIG_FILE).display()
     ))
+}
+
+/// Returns whether `member` is the storage node with which shards get the most replicas by default.
+fn raises_replica_count(status: &ClusterStatus, member: &Member) -> bool {
+    let others =
+        (status.nodes.iter()).filter(|node| !node.is_draining && node.member.id != member.id);
+    let members = others.map(|node| &node.member).chain([member]);
+    let zones = Vec::from_iter(
+        members
+            .filter(|own| own.is_storage)
+            .map(|own| own.zone.as_str()),
+    );
+    member.is_storage
+        && status.settings.replication_factor.is_none()
+        && zones.len() == MAX_FULL_REPLICA_COUNT
+        && find_zone_tolerant_count(zones, MAX_FULL_REPLICA_COUNT)
+            .is_none_or(|count| count == MAX_FULL_REPLICA_COUNT)
 }
 
 /// Returns the node of an unfinished `node add` with the same host, zone and role.

@@ -79,14 +79,7 @@ fn print_tables(status: &ClusterStatus, include_all: bool) -> Result<()> {
         status.current_epoch,
         status.nodes.iter().filter(|node| node.is_up).count(),
         status.nodes.len(),
-        settings.replication_factor.map_or(
-            status
-                .nodes
-                .iter()
-                .filter(|node| node.member.is_storage)
-                .count(),
-            usize::from
-        ),
+        get_replication_factor(status),
         settings.minimum_threshold
     ))?;
     let header = [
@@ -153,6 +146,15 @@ fn describe_uploads(can_upload: bool, health: &Health) -> &'static str {
         true => "Clients can upload.",
         false => "Waiting for the relays to report.",
     }
+}
+
+/// Returns the setting, or else the replicas per shard that the cluster has derived from its nodes.
+fn get_replication_factor(status: &ClusterStatus) -> usize {
+    let mut epochs = status.epochs.iter();
+    let open_epoch = epochs.rfind(|entry| entry.state != EpochState::Closed);
+    let group = open_epoch.and_then(|entry| entry.shards.first());
+    let replica_count = group.unwrap_or(&status.metadata).replicas.len();
+    (status.settings.replication_factor).map_or(replica_count, usize::from)
 }
 
 fn is_complete(entry: &EpochStatus) -> bool {

@@ -41,7 +41,7 @@ pub struct ClusterOptions {
     /// Lowest threshold that a metric may have.
     #[arg(long, value_name = "N", default_value_t = DEFAULT_THRESHOLD, value_parser = value_parser!(u16).range(i64::from(MIN_THRESHOLD)..=i64::from(MAX_THRESHOLD)))]
     pub minimum_threshold: u16,
-    /// Replicas per shard, 3, 5, 7 or 9. Required above 5 storage nodes [default: one on each node]
+    /// Replicas per shard, 3, 5, 7 or 9. Required above 5 storage nodes [default: one on each node, but 3 on four nodes]
     #[arg(long, value_name = "N")]
     pub replication_factor: Option<u8>,
     /// Shards per epoch [default: derived from the number of storage nodes]

@@ -14,6 +14,7 @@ mod counting;
 mod crashes;
 mod credentials;
 mod draining;
+mod elasticity;
 mod embedding;
 mod examples;
 mod exchanged_files;

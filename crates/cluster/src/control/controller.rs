@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use crate::ids::RaftGroupId;
-use crate::metadata::{Change, Metadata};
+use crate::metadata::{Balancer, Change, Metadata};
 use crate::replica::ReplicaSet;
 use crate::time::Interval;
 
@@ -13,6 +13,7 @@ const CONTROLLER_INTERVAL_MS: u64 = 200;
 pub(crate) struct Controller {
     leader_since_ms: u64,
     interval: Interval,
+    pub balancer: Balancer,
 }
 
 impl Controller {
@@ -29,7 +30,7 @@ impl Controller {
     pub fn poll_metadata(&mut self, replicas: &ReplicaSet, now_ms: u64) -> Option<Arc<Metadata>> {
         let replica = replicas.get(&RaftGroupId::Metadata);
         let Some(replica) = replica.filter(|replica| replica.is_leader()) else {
-            self.leader_since_ms = now_ms;
+            (self.leader_since_ms, self.balancer) = (now_ms, Balancer::default());
             return None;
         };
         let metadata = replica.metadata.as_ref()?;

@@ -12,7 +12,7 @@ use crate::inventory;
 use crate::layout;
 use crate::log::{EntryKind, StoredEntry};
 use crate::message::{Caller, Response};
-use crate::metadata::{Metadata, ResultId};
+use crate::metadata::{Metadata, ResultId, ShardLoad};
 use crate::recovery::RecoveryResponse;
 use crate::stored::{WithPath, decode_replicated, encode_replicated};
 
@@ -23,6 +23,7 @@ pub(crate) struct Worker {
     is_frozen: bool,
     has_results: bool,
     applied_index: u64,
+    load: ShardLoad,
 }
 
 enum Machine {
@@ -104,6 +105,7 @@ pub(crate) struct WorkerOutput {
     pub batches: Vec<ChannelBatch>,
     pub progress: ShardProgress,
     pub max_reveal_bytes: u64,
+    pub load: ShardLoad,
     pub metadata: Option<Arc<Metadata>>,
     pub result: Option<ResultId>,
     pub needs_maintenance: bool,
@@ -146,7 +148,7 @@ impl Worker {
             &layout::get_file_sets_directory(&directory),
             &file_directory,
         )?;
-        let files = FileSet::open(disk, file_directory, &checkpoint.files)?;
+        let files = FileSet::open(disk.clone(), file_directory, &checkpoint.files)?;
         let machine = match identity {
             Some(identity) => Machine::Shard(
                 identity,
@@ -165,7 +167,12 @@ impl Worker {
             ),
         };
         let is_frozen = checkpoint.state.phase == Phase::Frozen;
+        let load = ShardLoad {
+            stored_bytes: checkpoint.estimate_size_bytes(&*disk, &directory),
+            ..ShardLoad::default()
+        };
         Ok(Self {
+            load,
             directory,
             files,
             machine,
@@ -206,6 +213,10 @@ impl Worker {
                 "each entry must be applied once, in order"
             );
             match entry.kind() {
+                EntryKind::Intake => self.load.intake_bytes += entry.size_bytes(),
+                _ => self.load.exchange_bytes += entry.size_bytes(),
+            }
+            match entry.kind() {
                 EntryKind::Empty | EntryKind::Membership | EntryKind::History => {}
                 EntryKind::Freeze => self.is_frozen = true,
                 _ if self.is_frozen => {}
@@ -227,7 +238,9 @@ impl Worker {
             Machine::Metadata(metadata) => output.metadata = metadata.clone(),
             Machine::Shard(identity, shard) => {
                 output.batches = shard.take_new_batches();
-                output.progress = shard.get_progress();
+                let sizes = (output.batches.iter()).map(|batch| batch.payload.len() as u64);
+                self.load.sent_bytes += sizes.sum::<u64>();
+                (output.progress, output.load) = (shard.get_progress(), self.load);
                 output.audit = input.needs_audit.then(|| shard.create_audit());
                 let is_finished = output.progress.is_final || self.is_frozen;
                 if is_finished && !std::mem::replace(&mut self.has_results, true) {
@@ -321,6 +334,7 @@ impl Worker {
         self.files.sync()?;
         checkpoint.write_manifest(disk, &self.directory)?;
         self.files.commit(&checkpoint.files)?;
+        self.load.stored_bytes = checkpoint.estimate_size_bytes(disk, &self.directory);
         // A power loss must not bring back the secrets in the previous checkpoint.
         if let Machine::Metadata(_) = self.machine {
             self.files.sync()?;

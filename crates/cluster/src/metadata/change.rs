@@ -49,6 +49,7 @@ pub(crate) enum Change {
     Fact(super::FactChange),
     Log(Epoch, LogChange),
     SetNamedSeedGeneration(ScheduleId, u32),
+    SetShardWeights(Epoch, Vec<u32>),
 }
 
 impl Metadata {
@@ -124,6 +125,7 @@ impl Metadata {
                 record.hash_key = [0; 32];
                 record.initial_disks.clear();
                 record.log = Default::default();
+                record.shard_weights.clear();
                 record.close_rebuild_record();
                 for (shard, digest) in record.shards.iter_mut().zip(digests) {
                     shard.initial_voters.clear();
@@ -149,6 +151,9 @@ impl Metadata {
                     retiring,
                     version,
                 };
+            }
+            Change::SetShardWeights(epoch, weights) => {
+                self.get_epoch_mut(epoch)?.shard_weights = weights;
             }
             Change::ClearRetiring(group) => self.get_placement_mut(group)?.retiring.clear(),
             Change::SetClusterVersion(version) => self.cluster_version = version,

@@ -230,6 +230,7 @@ pub(super) fn create_epoch(
         generation: 0,
         rebuild: Default::default(),
         log: Default::default(),
+        shard_weights: Vec::new(),
     }
 }
 
@@ -351,7 +352,7 @@ fn can_move_replicas(
 }
 
 /// Returns whether the replicas of `placement` hold all of the group's data.
-fn is_settled(
+pub(super) fn is_settled(
     metadata: &Metadata,
     observations: &Observations,
     group: RaftGroupId,

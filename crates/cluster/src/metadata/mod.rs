@@ -1,6 +1,7 @@
 //! The state of the metadata group: members, metrics, epochs and placements.
 
 mod admin;
+mod balance;
 mod causes;
 mod change;
 mod controller;
@@ -32,6 +33,7 @@ use asterism_cluster_api::{
 use asterism_protocol::{Epoch, Metric, MetricId, PublicKeyBytes, ScheduleId};
 use asterism_shard::{ShardId, ShardIdentity};
 use asterism_storage::FormatVersion;
+pub(crate) use balance::{BalanceLimits, Balancer, ShardLoad};
 pub(crate) use causes::create_no_quorum_cause;
 pub(crate) use change::Change;
 pub(crate) use controller::plan_changes;
@@ -187,6 +189,9 @@ pub(crate) struct EpochRecord {
     pub rebuild: rebuild::RebuildRecord,
     #[serde(default, with = "asterism_storage::since_v5")]
     pub log: LogRecord,
+    /// The load of each shard, in percent of the mean. It is empty until they are found to differ.
+    #[serde(default, with = "asterism_storage::since_v5")]
+    pub shard_weights: Vec<u32>,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -385,18 +390,25 @@ impl Metadata {
 
     /// Returns how many replicas `group` has if there are enough nodes.
     pub fn get_replica_count(&self, group: RaftGroupId) -> usize {
-        match (group, self.settings.replication_factor) {
-            (RaftGroupId::Shard(..), Some(factor)) => usize::from(factor),
-            (_, factor) => {
-                let max_count = MAX_FULL_REPLICA_COUNT.max(factor.map_or(0, usize::from));
-                let zones = (self.iterate_storage_nodes())
-                    .filter(|record| record.disk_id.is_some())
-                    .map(|record| record.member.zone.as_str());
-                // The metadata group tolerates at least as many failed nodes as a shard.
-                find_zone_tolerant_count(zones, max_count)
-                    .filter(|&count| count >= factor.map_or(0, usize::from))
-                    .unwrap_or(max_count)
-            }
+        let factor = self.settings.replication_factor.map(usize::from);
+        if let (RaftGroupId::Shard(..), Some(factor)) = (group, factor) {
+            return factor;
+        }
+        let max_count = MAX_FULL_REPLICA_COUNT.max(factor.unwrap_or(0));
+        let zones = (self.iterate_storage_nodes())
+            .filter(|record| record.disk_id.is_some())
+            .map(|record| record.member.zone.as_str());
+        // The metadata group tolerates at least as many failed nodes as a shard.
+        let count = find_zone_tolerant_count(zones, max_count)
+            .filter(|&count| count >= factor.unwrap_or(0))
+            .unwrap_or(max_count);
+        let takes_reports = group.epoch().is_some_and(|epoch| {
+            (self.epochs.get(&epoch)).is_none_or(|record| record.state != EpochState::Closed)
+        });
+        // Four replicas tolerate one failure, as three do. So a fourth node adds capacity instead.
+        match count.min(self.count_started_storage_nodes()) {
+            4 if takes_reports && self.is_upgraded() => 3,
+            _ => count,
         }
     }
 

@@ -7,7 +7,7 @@ use asterism_protocol::{Epoch, ScheduleId};
 use asterism_storage::FormatVersion;
 use serde::{Deserialize, Serialize};
 
-use super::{RandomnessReport, RelayObservations, ResultId, Tombstone};
+use super::{RandomnessReport, RelayObservations, ResultId, ShardLoad, Tombstone};
 use crate::ids::{DiskId, RaftGroupId};
 
 /// A node's description of itself.
@@ -47,6 +47,9 @@ pub(crate) struct NodeReport {
     /// Like `randomness`, for each named schedule.
     #[serde(default, with = "asterism_storage::since_v5")]
     pub named_randomness: BTreeMap<ScheduleId, RandomnessReport>,
+    /// The shards of open epochs that the node leads.
+    #[serde(default, with = "asterism_storage::since_v5")]
+    pub shard_loads: BTreeMap<RaftGroupId, ShardLoad>,
 }
 
 /// A node's contribution to the health verdict.

@@ -7,7 +7,7 @@ use asterism_cluster_api::NodeId;
 use super::Metadata;
 
 /// Up to this many nodes, each leads two shards. Above it, one: channels grow with the square of
-/// the shard count.
+/// the shard count. Three would balance better, but cost more (`journal/elasticity.md`).
 const MAX_NODE_COUNT_WITH_TWO_SHARDS: usize = 24;
 
 pub(super) struct Planner<'a> {
@@ -71,7 +71,7 @@ impl<'a> Planner<'a> {
         // A shrinking group drops the last replica of its fullest zone, which is never the leader.
         while selected.len() > replica_count
             && let Some(index) = (0..selected.len())
-                .max_by_key(|&index| self.count_in_zone(&selected, selected[index]))
+                .max_by_key(|&index| count_in_zone(self.metadata, &selected, selected[index]))
         {
             selected.remove(index);
         }
@@ -101,14 +101,14 @@ impl<'a> Planner<'a> {
         // The preferred leader stays, because a zone with a surplus has another replica.
         let surplus = replicas.iter().skip(1).map(|&node| {
             (
-                self.count_in_zone(replicas, node),
+                count_in_zone(self.metadata, replicas, node),
                 self.loads.get(&node),
                 node,
             )
         });
         if let Some((zone_count @ 2.., _, source)) = surplus.max()
             && let Some(target) = self.find_candidate(replicas)
-            && self.count_in_zone(replicas, target) + 2 <= zone_count
+            && count_in_zone(self.metadata, replicas, target) + 2 <= zone_count
             && is_healthy(target)
         {
             self.loads
@@ -128,20 +128,20 @@ impl<'a> Planner<'a> {
             .filter(|(node, _)| !selected.contains(node));
         let best = candidates.min_by_key(|&(&node, load)| {
             (
-                self.count_in_zone(selected, node),
+                count_in_zone(self.metadata, selected, node),
                 load,
                 node.0.wrapping_sub(origin),
             )
         });
         best.map(|(&node, _)| node)
     }
+}
 
-    /// Returns how many of `nodes` are in the zone of `node`.
-    fn count_in_zone(&self, nodes: &[NodeId], node: NodeId) -> usize {
-        let get_zone = |node: &NodeId| &self.metadata.members[node].member.zone;
-        nodes
-            .iter()
-            .filter(|other| get_zone(other) == get_zone(&node))
-            .count()
-    }
+/// Returns how many of `nodes` are in the zone of `node`.
+pub(super) fn count_in_zone(metadata: &Metadata, nodes: &[NodeId], node: NodeId) -> usize {
+    let get_zone = |node: &NodeId| &metadata.members[node].member.zone;
+    nodes
+        .iter()
+        .filter(|other| get_zone(other) == get_zone(&node))
+        .count()
 }

@@ -205,7 +205,10 @@ pub(super) fn compute_availability(
     };
     if status.tolerated_failure_count < 0 && presumed_count < required_count {
         Availability::Unavailable
-    } else if status.replicas.iter().all(is_present) {
+    } else if status.replicas.iter().all(is_present)
+        // During a move, the former holder stands in for the new one.
+        || status.healthy_replicas.len() >= status.replicas.len()
+    {
         Availability::Available
     } else {
         Availability::Degraded

@@ -139,15 +139,16 @@ fn replicas_are_balanced_and_in_distinct_zones() {
 
 #[test]
 fn groups_survive_any_zone_or_the_verdict_says_otherwise() {
-    for (zones, factor, expected_count, has_dependency) in [
-        ("abca", None, 3, false),
-        ("aaabc", None, 3, false),
-        ("aaabc", Some(3), 3, false),
-        ("abcd", None, 4, false),
-        ("aabbc", None, 5, false),
-        ("aaaa", None, 4, false),
-        ("aaabc", Some(5), 5, true),
-        ("aabb", None, 4, true),
+    // The counts are those of the metadata group and of a shard.
+    for (zones, factor, expected_counts, has_dependency) in [
+        ("abca", None, [3, 3], false),
+        ("aaabc", None, [3, 3], false),
+        ("aaabc", Some(3), [3, 3], false),
+        ("abcd", None, [4, 3], false),
+        ("aabbc", None, [5, 5], false),
+        ("aaaa", None, [4, 3], false),
+        ("aaabc", Some(5), [5, 5], true),
+        ("aabb", None, [4, 3], true),
     ] {
         let members = zones.chars().zip(1..).map(|(zone, id)| Member {
             zone: zone.into(),
@@ -161,7 +162,8 @@ fn groups_survive_any_zone_or_the_verdict_says_otherwise() {
         };
         let metadata = Metadata::from_genesis(&genesis).unwrap();
         let metadata = run_controller(metadata, &observe_time(100));
-        for (_, placement) in metadata.iterate_placements() {
+        for (group, placement) in metadata.iterate_placements() {
+            let expected_count = expected_counts[usize::from(group.epoch().is_some())];
             assert_eq!(placement.replicas.len(), expected_count, "{zones}");
         }
         let cause = causes::find_zone_dependency(&metadata);

@@ -391,7 +391,10 @@ impl Node {
         );
         if let Some(metadata) = self.controller.poll_metadata(&self.replicas, now_ms) {
             let mut rng = StdRng::from_rng(&mut self.context.rng);
-            let changes = self.create_inspector().plan_changes(&metadata, &mut rng);
+            let mut balancer = std::mem::take(&mut self.controller.balancer);
+            let changes =
+                (self.create_inspector()).plan_changes(&metadata, &mut balancer, &mut rng);
+            self.controller.balancer = balancer;
             let changes = self.facts.filter_changes(&self.context, &metadata, changes);
             Controller::propose_changes(&mut self.replicas, &changes);
         }

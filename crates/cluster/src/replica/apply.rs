@@ -297,8 +297,8 @@ impl Replica {
             self.get_applied_position(),
             context.now_ms(),
         );
-        self.progress = output.progress;
         self.apply_queue.max_reveal_bytes = output.max_reveal_bytes;
+        (self.progress, self.load) = (output.progress, output.load);
         if let (Some(previous), Some(next)) = (&self.metadata, &output.metadata)
             && previous.get_tombstone() != next.get_tombstone()
         {

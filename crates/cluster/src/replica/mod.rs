@@ -42,7 +42,7 @@ use crate::history::HistoryCheck;
 use crate::ids::{RaftGroupId, ReplicaId};
 use crate::log::{EntryKind, LogTail, RaftLog, SharedLog};
 use crate::message::RaftMessage;
-use crate::metadata::Metadata;
+use crate::metadata::{Metadata, ShardLoad};
 use crate::tuning::Tuning;
 
 pub(crate) struct Replica {
@@ -73,6 +73,7 @@ pub(crate) struct Replica {
     pub membership: membership::Membership,
     /// The applied progress of a shard.
     pub progress: ShardProgress,
+    pub load: ShardLoad,
     /// The applied state of the metadata group.
     pub metadata: Option<Arc<Metadata>>,
     pub snapshot: SnapshotState,
@@ -127,6 +128,7 @@ impl Replica {
             recovery: None,
             membership: Default::default(),
             progress: ShardProgress::default(),
+            load: ShardLoad::default(),
             metadata: None,
             snapshot: SnapshotState::Unneeded,
             directory,

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use asterism_cluster_api::{AdminCommand, NodeId};
+use asterism_cluster_api::{AdminCommand, EpochState, NodeId};
 use asterism_protocol::Epoch;
 use asterism_shard::ShardId;
 use asterism_storage::FormatVersion;
@@ -12,9 +12,11 @@ use super::Inspector;
 use crate::ids::RaftGroupId;
 use crate::message::Ping;
 use crate::metadata::{
-    Change, ClusterTime, Metadata, NodeObservation, NodeReport, Observations, plan_changes,
+    BalanceLimits, Balancer, Change, ClusterTime, Metadata, NodeObservation, NodeReport,
+    Observations, ShardLoad, plan_changes,
 };
 use crate::recovery::NodeSurvey;
+use crate::tuning::MIB;
 use crate::version::Versioned;
 
 impl Inspector<'_> {
@@ -142,7 +144,17 @@ impl Inspector<'_> {
             health: self.create_health_report(),
             erased_epochs: self.state.current.erased_epochs.clone(),
             leaderless_shards: self.list_leaderless_shards(),
+            shard_loads: self.list_shard_loads(),
         }
+    }
+
+    fn list_shard_loads(&self) -> BTreeMap<RaftGroupId, ShardLoad> {
+        let leaders = self.replicas.values().filter(|replica| replica.is_leader());
+        let loads = leaders.filter_map(|replica| {
+            let record = self.sync.metadata()?.epochs.get(&replica.group.epoch()?)?;
+            (record.state == EpochState::Open).then_some((replica.group, replica.load))
+        });
+        loads.collect()
     }
 
     /// Omits a replica that is starting, and so does not know whether it is a voter.
@@ -221,9 +233,23 @@ impl Inspector<'_> {
     }
 
     /// Returns what the leader of the metadata group proposes for its state `metadata`.
-    pub fn plan_changes(&self, metadata: &Metadata, rng: &mut StdRng) -> Vec<Change> {
+    pub fn plan_changes(
+        &self,
+        metadata: &Metadata,
+        balancer: &mut Balancer,
+        rng: &mut StdRng,
+    ) -> Vec<Change> {
         let report = self.create_report();
-        plan_changes(metadata, &self.collect_observations(metadata, &report), rng)
+        let observations = self.collect_observations(metadata, &report);
+        let changes = plan_changes(metadata, &observations, rng);
+        if !changes.is_empty() {
+            return changes;
+        }
+        let limits = BalanceLimits {
+            min_sample_bytes: self.context.tuning.backlog_limit_bytes,
+            min_free_bytes: (self.context.config.disk_reserve_mib).saturating_mul(2 * MIB),
+        };
+        balancer.plan_changes(metadata, &observations, limits, self.now_ms())
     }
 
     /// Returns the times that fresh readings of a majority of the metadata group have reached.

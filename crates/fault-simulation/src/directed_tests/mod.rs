@@ -5,6 +5,7 @@ mod commit_rate;
 mod damaged_logs;
 mod deletion;
 mod disk_space;
+mod elasticity;
 mod failing_files;
 mod health;
 mod idle_epochs;

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use asterism_cluster_api::{AdminCommand, ClusterStatus, GroupStatus, NodeId};
+use asterism_cluster_api::{
+    AdminCommand, ClusterStatus, EpochState, EpochStatus, GroupStatus, NodeId,
+};
 
 use super::{create_scenario, get_current_epoch};
 use crate::simulation::Simulation;
@@ -101,8 +103,9 @@ fn replication_factor_of_nine_closes_epochs_with_four_nodes_down() {
 
 #[test]
 fn epochs_start_and_close_while_a_shrinking_group_waits_for_two_of_five_nodes() {
-    // Without node 1, groups shrink to 3 replicas in order to survive a zone.
-    for (command, down_nodes, replica_count) in [
+    // Open shards shrink to 3 replicas. Result files do so only for a replication factor, or without
+    // node 1, in order to survive a zone.
+    for (command, down_nodes, result_copy_count) in [
         (AdminCommand::RemoveNode(NodeId(3)), [4, 5], 4),
         (AdminCommand::RemoveNode(NodeId(1)), [4, 5], 3),
         (AdminCommand::SetReplicationFactor(3), [3, 5], 3),
@@ -118,13 +121,21 @@ fn epochs_start_and_close_while_a_shrinking_group_waits_for_two_of_five_nodes() 
         }
         simulation.run_for(3000);
         simulation.execute_command(command, |_| {});
-        simulation.scenario.replication_factor = (replica_count == 3).then_some(3);
+        simulation.scenario.replication_factor = Some(3);
         simulation.run_until("three epochs are closed", 40_000, |simulation| {
             simulation.model.closed_epochs.len() == 3
         });
         simulation.wait_for_status("the groups have shrunk", 60_000, |status| {
+            let has_count = |entry: &EpochStatus| {
+                let expected_count = match entry.state {
+                    EpochState::Closed => result_copy_count,
+                    _ => 3,
+                };
+                (entry.shards.iter()).all(|group| group.replicas.len() == expected_count)
+            };
             status.nodes.iter().all(|node| !node.is_draining)
-                && are_all_replicated(status, |group| group.replicas.len() == replica_count)
+                && status.epochs.iter().all(has_count)
+                && are_all_replicated(status, |_| true)
         });
     }
 }
