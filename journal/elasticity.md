@@ -1,0 +1,72 @@
+# Using an added node within an epoch
+
+## Problem
+
+A node that was added to three saturated ones stayed at 0.01 cores until the next epoch, which can be a month away. There were three causes:
+
+- With a replication factor, only new epochs had replicas on it.
+- Without one, it became a fourth replica of every shard, which relieves nobody and tolerates no further failure.
+- Relays read their list of collectors only at the start, so it opened no envelopes.
+
+## More shards cost too much
+
+The first plan was four shards per node, so that replicas divide evenly among more nodes. Each shard has a fixed cost, though. These runs used 342d210f and three nodes, with all servers and clients on 3 cores. The clusters of a row ran at the same time.
+
+| | 6 shards | 8 | 9 | 12 | 24 |
+|---|---|---|---|---|---|
+| Idle node with three schedules, % of a core, range of three periods of 8 s | 1.68 to 1.76 | 1.75 to 1.91 | | 1.87 to 1.99 | 2.21 to 2.48 |
+| `girasol` at 10,000 reports/s, µs per report in the nodes, two runs | 40.0, 37.7 | | 44.1, 39.0 | | |
+| `catalog` (three schedules) at 4,000 reports/s, one run | 124 | | 144 | | |
+
+These low rates overstate the share of a fixed cost, but the default stays at two shards per node. Splitting a shard was not built: row numbers, channels and the deduplication all depend on the shard count.
+
+Leaderships give the finer unit instead, and move no data. The table has the gain of the most loaded node as a part of the proportional gain. It is **computed** from the planner's own model, with equal weights and without the collectors, whose work divides evenly.
+
+| Nodes | Single moves, margin 5% | Also pairs of leader moves, margin 2% (chosen) | The same with 3 shards per node |
+|---|---|---|---|
+| 3 + 1 | 78% | 92% | 92% |
+| 3 + 3 | 79% | 100% | 96% |
+| 4 + 1 | 86% | 86% | 86% |
+| 5 + 1 | 67% | 67% | 80% |
+| 6 + 1 | 80% | 80% | 95% |
+| 9 + 1 | 56% | 56% | 77% |
+| 12 + 1 | 0% | 75% | 75% |
+| 6 + 3, in three zones | 72% | 72% | 91% |
+| 12 + 3, in three zones | 86% | 86% | 86% |
+| 18 + 3, in three zones | 38% | 38% | 95% |
+
+A larger cluster that expects to grow in small steps should set three shards per node.
+
+## What counts as load
+
+| Option | Assessment |
+|---|---|
+| CPU time of the nodes | It includes queries, scrubs and other programs, and does not tell which shard to move. The simulation has none. |
+| Rates in the memory of the metadata's leader | A new leader has none. At night it would take the shards as equal, and undo the day's moves. |
+| All bytes of a shard's log | A small intake enters at a shard that its collector's node leads, so a move would change the weights that caused it. |
+| The same with all intakes shared equally | Built first, and wrong. A large intake enters at the shard of its sealed layers, so a hot tag measured 92 to 106% on all shards in the simulation. |
+| Only the intakes that a shard sends on are shared equally | Chosen. The same tag measured 234 to 239%. |
+
+The weights are relative and stored in the metadata, and moves are a function of them. Each step lowers the sum of the squared loads, so moves end. The leader's factor of 1.4 is an estimate.
+
+## Four and five nodes
+
+Four nodes keep three replicas per shard. Five still get five unless a factor is set, because the promise to work with any majority of the nodes covers two failures there. `node add` says so before the fifth node starts.
+Result files stay on all four nodes, so the backup of one node remains complete.
+
+## A defect that the moves exposed
+
+After a power loss of all nodes, one leadership never moved in the simulation. The preferred leader asks every 3 s, and the leader refused it as inactive, because each request arrived just after the quorum check had cleared that flag.
+The request itself now counts as activity. `moves_survive_the_failure_of_their_source_their_target_or_all_nodes` failed without that.
+
+## Relays and replicas
+
+Clients reach an added relay through [shared names](adding-capacity.md), and an added replica through the relays. `shipped_clients_report_while_every_relay_and_replica_is_replaced` now also keeps clients running through all changes, and needed no fix.
+Replicas and collectors still read their lists of replicas at the start.
+
+## Limits
+
+- A download runs at `transfer_rate_mib_per_s`, so 10 minutes suffice for about 50 GiB by default. Its source is the shard's leader, which may be in another zone.
+- With three zones and three replicas, one added node cannot take a replica from another zone.
+- Between the promotion of the new replica and the removal of the old one, a shard has four voters, two of which may share a zone. That took 0.1 to 0.2 s in the simulation. Joint consensus would remove it.
+- The planner knows no node's speed, and relays give the collectors of a region equal shares.
