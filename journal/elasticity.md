@@ -64,6 +64,20 @@ The request itself now counts as activity. `moves_survive_the_failure_of_their_s
 Clients reach an added relay through [shared names](adding-capacity.md), and an added replica through the relays. `shipped_clients_report_while_every_relay_and_replica_is_replaced` now also keeps clients running through all changes, and needed no fix.
 Replicas and collectors still read their lists of replicas at the start.
 
+## Measurements
+
+Three cores cannot saturate four nodes, so these runs compare the CPU time of the busiest node at a fixed rate. A fourth node starts after 25 s. Each row is one run, and a build shared its cores. A proportional gain is 33%.
+
+| Load | Cores per node before | After | Gain | Balanced after |
+|---|---|---|---|---|
+| `girasol` through relays, 15,000 reports/s. The run was stopped before its verification. | 0.086, 0.083, 0.085 | 0.071, 0.068, 0.065, 0.070 | 21% | 20 s |
+| `hot` in direct batches to the first three collectors, 30,000 reports/s, in an epoch that release 0.3.1 created | 0.118, 0.112, 0.112 | 0.097, 0.107, 0.086, 0.077 | 11% | 20 s |
+
+**Neither shows the target of 80% of the proportional gain.** At these rates, a node's fixed cost of about 0.035 cores is 30 to 40% of its total, and an added node does not divide it.
+Without that estimate, the first row gains about 40%. In the second, the new collector had no reports, and the busiest node leads three shards, so a leader costs more than 1.4 followers there. A saturated cluster is unmeasured.
+
+Through relays, the new collector had a quarter of the reports within 10 s. The second run counted exactly, without a mark or a retry, and its slowest acknowledgement after the addition took 95 ms.
+
 ## Limits
 
 - A download runs at `transfer_rate_mib_per_s`, so 10 minutes suffice for about 50 GiB by default. Its source is the shard's leader, which may be in another zone.
