@@ -26,7 +26,8 @@ Some floor is unavoidable: a replica receives every byte of the log, so it catch
 and lets one node slow the cluster four times as much. With a sixteenth, or with no floor, it had not finished after 140 s. None of these was kept.
 
 That test first limited the link to 20 kB/s. The simulation applies a limit to each sender, so the follower received more than the floor of 32 KiB/s, the throttle was on, and the test passed only for some schedules of messages.
-At 10 kB/s, four seeds kept over half of their intake in every 10 s. At that rate the rebuild had not finished 600 s after the load, for a reason that was not examined, so that part keeps 20 kB/s.
+At 10 kB/s, four seeds kept over half of their intake in every 10 s. At that rate the rebuild seemed not to finish after the load, which had two causes. The missed log takes 870 s over that link.
+And the epoch closed after 170 s, so the awaited state could only come from its result files, and did so by chance. The epoch now outlasts the test, and the rebuild itself must end within 600 s at 20 kB/s.
 
 On three real nodes that shared five cores, with one disk erased and all counts verified (one run each):
 

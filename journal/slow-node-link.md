@@ -28,6 +28,9 @@ With every link limited, three simulated clusters had the same leader changes in
 `lasting_overload_of_all_links_moves_few_leaderships`, `node_with_a_slow_link_leads_no_group`, `queued_appends_of_a_former_leader_delay_no_election`,
 `epoch_closes_although_two_leaders_have_no_common_neighbor` and `congestion_of_every_link_leaves_each_group_a_leader`.
 
+The two tests of a step-down first limited the links to 48 kB/s, which is about their load. In 3 of 12 runs with other random workloads, no queue exceeded 3 s in 240 s and the intake did not fall, so the node was right to keep leading.
+At 32 kB/s it stepped down within 80 s in all 12.
+
 **Cost.** One message type and one field in the pings of release 0.3.1. Each group that the node led has no leader until the others have elected one.
 With three nodes, 5,000 reports per second and one node's outbound traffic limited to 6 Mbit/s, the longest gap between successful reads was 2.0 and 2.9 s in two runs, and 22 s without the new term.
 After a link has recovered, the other nodes lead more than their share for the rest of the backoff.

@@ -45,7 +45,7 @@ impl Simulation {
             let may_be_marked = self.may_mark_epoch(epoch);
             // The mark of an epoch that no node has created is a stopped record.
             let is_skipped = record.is_stopped
-                && (!self.scenario.has_report_log || self.is_unverifiable(epoch))
+                && !self.scenario.has_report_log
                 && (self.model.skipped_epochs.contains(&epoch)
                     || (self.hosts.values()).all(|host| !host.observed_epochs.contains(&epoch)));
             assert!(

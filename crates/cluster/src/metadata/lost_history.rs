@@ -43,10 +43,11 @@ pub(crate) struct LostHistory {
     /// The version of the last snapshot in the report log, unless the log is known to lack something.
     #[serde(default, with = "asterism_storage::since_v5")]
     logged_version: Option<u64>,
-    /// From these epochs on, the lost history can have taken reports only during an outage of the store.
-    /// `None` without a log, or if an earlier recovery without a complete one is unfinished.
+    /// True if an epoch whose key the log lacks can have taken reports only during an outage of the store.
+    /// The randomness replicas then have its gap, and a relay that has served its key reports that.
+    /// False without a log, or if an earlier recovery without a complete one is unfinished.
     #[serde(default, with = "asterism_storage::since_v5")]
-    first_unserved_epochs: Option<EpochVector>,
+    are_losses_witnessed: bool,
 }
 
 /// The state of an epoch whose first close may be lost. A backup may have that close's result files.
@@ -193,17 +194,8 @@ impl Metadata {
             lost_nodes: lost_nodes.clone(),
             metric_count,
             logged_version,
-            first_unserved_epochs: None,
+            are_losses_witnessed: logged_version.is_some(),
         };
-        // A key is reserved after the creation of the previous epoch. Relays get one that the log lacks
-        // if an outage of the store lasts until its own epoch is created.
-        let first_unserved_epochs = self.settings.select_epochs(|Schedule { id, .. }| {
-            let first = history.first_unkeyed_epochs.get(id);
-            let may_be_reserved =
-                (first.previous()).is_none_or(|last| !self.reserved_keys.contains_key(&last));
-            first.saturating_add((history.has_relays && may_be_reserved).into())
-        });
-        history.first_unserved_epochs = logged_version.and(Some(first_unserved_epochs));
         let earlier = self.lost_history.as_ref();
         (history.lost_nodes).extend(earlier.iter().flat_map(|earlier| &earlier.lost_nodes));
         if let Some(earlier) = earlier.filter(|earlier| earlier.last_epochs.is_none()) {
@@ -212,7 +204,7 @@ impl Metadata {
                 .meet(earlier.first_future_epochs);
             if earlier.logged_version.is_none() {
                 history.first_unkeyed_epochs = earlier.first_unkeyed_epochs;
-                history.first_unserved_epochs = None;
+                history.are_losses_witnessed = false;
             }
         }
         // The earlier recovery has yet to mark the epochs that it missed.
@@ -311,10 +303,7 @@ impl Metadata {
     pub fn is_restored_from_log(&self, epoch: Epoch) -> bool {
         self.lost_history.as_ref().is_some_and(|history| {
             history.logged_version.is_some()
-                && (epoch < history.first_unkeyed_epochs
-                    || history
-                        .first_unserved_epochs
-                        .is_some_and(|first| epoch >= first))
+                && (epoch < history.first_unkeyed_epochs || history.are_losses_witnessed)
                 && (self.epochs.get(&epoch)).is_none_or(EpochRecord::is_logged)
         })
     }

@@ -105,6 +105,13 @@ impl LogRecord {
             })
     }
 
+    /// Returns whether both records have a permanent gap, or a gap of the same stream.
+    pub fn shares_gap_with(&self, other: &Self) -> bool {
+        let mut gaps = self.streams.iter().filter(|(_, record)| record.has_gap);
+        self.has_permanent_gap() && other.has_permanent_gap()
+            || gaps.any(|(&stream, _)| other.get_stream(stream).is_some_and(|own| own.has_gap))
+    }
+
     /// Returns whether the log may lack an acknowledged report.
     pub fn has_gap(&self) -> bool {
         self.has_gap_before(u32::MAX)

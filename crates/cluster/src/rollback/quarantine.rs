@@ -8,6 +8,7 @@
 //! The wait also ends once the report log shows that nothing is missing, or after a timeout.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use asterism_cluster_api::{Cause, CauseCode, NodeId};
 use asterism_protocol::Epoch;
@@ -18,6 +19,7 @@ use crate::history::Timelines;
 use crate::ids::{DiskId, LogId, RaftGroupId, ReplicaId};
 use crate::log::LogTail;
 use crate::message::{Evidence, Ping, RaftMessage, RollbackRisk};
+use crate::metadata::Metadata;
 use crate::node_state::NodeState;
 
 /// P3 allows 10 minutes. The rest is for the elections, the replay of the logs and the reveal.
@@ -53,9 +55,19 @@ pub(super) struct Quarantine {
     service_wait_start_ms: Option<u64>,
     /// The nodes that a replica waits for.
     awaited_nodes: BTreeSet<NodeId>,
+    /// The first metadata that this process has read from its group.
+    initial_metadata: Option<Arc<Metadata>>,
 }
 
 impl Quarantine {
+    /// Returns whether a gap of `epoch` is open that may be older than this start. The disk cannot have
+    /// forgotten a report of a later one.
+    fn has_initial_gap(&self, scope: &RollbackScope, epoch: Epoch) -> bool {
+        let [initial, current] = [self.initial_metadata.as_ref(), scope.sync.metadata()]
+            .map(|metadata| Some(&metadata?.epochs.get(&epoch)?.log));
+        (initial.zip(current)).is_none_or(|(initial, current)| current.shares_gap_with(initial))
+    }
+
     /// Iterates over the timelines of the voters of `group` that have answered.
     pub fn iterate_timelines(&self, group: RaftGroupId) -> impl Iterator<Item = &Timelines> {
         (self.evidence.values()).filter_map(move |evidence| evidence.timelines.get(&group))
@@ -190,12 +202,8 @@ impl RollbackDetector {
                     (next_epoch.max(last.saturating_sub(MAX_MARKED_EPOCH_COUNT)))
                         .iterate_through(last)
                 });
-            let content = self.scan.get_content();
-            let later_epochs = later_epochs.filter(|epoch| {
-                content.is_none_or(|content| {
-                    content.streams.contains_key(epoch) || content.closes.contains(epoch)
-                })
-            });
+            // With a report log, the store has the key of such an epoch, or the randomness replicas its gap.
+            let later_epochs = later_epochs.filter(|_| !metadata.facts.is_enabled);
             let live_epochs = metadata.iterate_live_epochs().map(|(epoch, _)| epoch);
             epochs.extend(live_epochs.chain(later_epochs));
             let state = &scope.state.current;
@@ -211,6 +219,9 @@ impl RollbackDetector {
         }
         if !scope.is_quarantined() {
             return;
+        }
+        if self.quarantine.initial_metadata.is_none() {
+            self.quarantine.initial_metadata = scope.sync.metadata().cloned();
         }
         if scope.context.has_report_log && !self.quarantine.awaited_nodes.is_empty() {
             self.scan.poll_request(scope.context, self.boot_id);
@@ -339,7 +350,9 @@ impl RollbackDetector {
             let needs_replay = scope.is_quarantined() && members.can_commit_with(&partners);
             // No peer can show what such a majority has forgotten, and neither can a log with a gap.
             partners.retain(|&node| self.may_have_forgotten(node, group, &members));
-            let is_unverifiable = needs_replay && members.can_commit_with(&partners);
+            let is_unverifiable = needs_replay
+                && members.can_commit_with(&partners)
+                && self.quarantine.has_initial_gap(scope, epoch);
             if needs_replay && !self.poll_replay(scope, epoch)
                 || is_unverifiable && !self.poll_unverified_record(scope, epoch)
             {

@@ -176,22 +176,21 @@ fn rebuild_takes_reports_shows_its_progress_and_continues_after_a_kill() {
     let mut reports = simulation.model.reports.iter();
     assert!(reports.any(|tracked| tracked.acknowledged_ms > Some(start_ms)));
 
-    // A replay that began again would miss the first objects, and mark the epoch.
-    let (generation, object_ids) = (
-        simulation.get_generation(),
-        simulation.list_report_objects(),
-    );
-    let first_stream = (object_ids.iter().filter(|id| id.sequence == 0)).find(|&&id| {
+    let generation = simulation.get_generation();
+    let mut old_ids = simulation.list_report_objects();
+    old_ids.retain(|&id| {
         let object = &simulation.store.memory.objects[&id.format_key()];
         decode_header(id, object).unwrap().summary.generation < generation
     });
-    simulation
-        .store
-        .memory
-        .objects
-        .remove(&first_stream.unwrap().format_key());
+    simulation.store.read_objects = Some(Default::default());
     simulation.restart_nodes();
     simulation.wait_for_rebuild();
+    let read_ids = simulation.store.read_objects.take().unwrap();
+    assert!(old_ids.iter().any(|id| read_ids.contains(id)));
+    assert!(
+        old_ids.iter().any(|id| !read_ids.contains(id)),
+        "the replay has begun again"
+    );
     assert_eq!(simulation.get_generation(), generation);
     simulation.store.max_delay_ms = 2;
     simulation.finish_exact_run();

@@ -117,8 +117,6 @@ fn relays_get_no_key_of_a_future_epoch_that_the_log_lacks() {
     simulation.run_for(3000);
     simulation.start_relays();
     simulation.start_browsers();
-    // The recovery cannot tell this run from an outage that lasted until epoch 2 was created.
-    (simulation.relays.faults.undecidable_epochs).insert(Epoch::new(2));
     simulation.run_into_epoch(0, 29_500);
     simulation.store.max_delay_ms = 1000;
     simulation.run_into_epoch(1, 2500);
@@ -134,6 +132,32 @@ fn relays_get_no_key_of_a_future_epoch_that_the_log_lacks() {
             && own.committed_ms.is_none()
     });
     assert_eq!(lost_reports.count(), 0);
+    assert!(!simulation.is_incomplete(Epoch::new(2)));
+}
+
+/// The store is down from before the reservation of the key of epoch 2 until the nodes are lost, just
+/// after they have created that epoch. No report opens a gap, so only the relays can show the loss.
+#[test]
+fn uploads_under_a_key_that_only_the_lost_nodes_had_are_marked() {
+    // The recovery is in epoch 2, or after its grace period.
+    [2, 4].into_par_iter().for_each(|recovery_epoch| {
+        let mut scenario = create_cluster_scenario(true);
+        (scenario.relays.iter_mut()).for_each(|own| own.data_loss = Some(DataLoss::NodeMajority));
+        let mut simulation = Simulation::new(scenario);
+        simulation.run_for(3000);
+        simulation.start_relays();
+        simulation.run_into_epoch(0, 29_500);
+        simulation.store.outage = Some(StoreOutage::Refused);
+        simulation.run_into_epoch(1, 25_000);
+        simulation.erase_all_nodes();
+        simulation.store.outage = None;
+        simulation.run_into_epoch(2, 1000);
+        assert_eq!(simulation.run_sessions(10, 50), 10);
+        simulation.run_into_epoch(recovery_epoch, 20_000);
+        simulation.recover_from_log(&[]);
+        simulation.run_for(5000);
+        assert!(simulation.is_incomplete(Epoch::new(2)), "{recovery_epoch}");
+    });
 }
 
 /// The offsets are in the grace period of epoch 1, during its close, in the middle of epoch 2, and

@@ -115,12 +115,16 @@ fn follower_catches_up_over_a_link_on_which_an_append_takes_seconds() {
 #[test]
 fn follower_below_the_floor_of_the_throttle_catches_up_only_after_the_load() {
     // Readers would add their deadline of 30 s, which a leader on that link misses.
-    let mut simulation = Simulation::new(create_scaled_scenario(Profile::Overlapping));
+    let mut scenario = create_scaled_scenario(Profile::Overlapping);
+    // A close would end the rebuild.
+    scenario.schedule.length_s = 3600;
+    let mut simulation = Simulation::new(scenario);
     simulation.restart_nodes();
     simulation.start_clients();
     let mut simulation = add_load(simulation);
     (0..8).for_each(|_| simulation.send_new_reports());
     let expected_count = count_acknowledgements(&mut simulation, 10_000);
+    // The limit applies to each of the two leaders, so the node receives 20 kB/s.
     simulation.network.bytes_per_ms.insert(FAULTY_NODE, 10);
     simulation.inject_empty_disk(FAULTY_NODE, 100);
     simulation.run_for(50_000);
@@ -133,6 +137,7 @@ fn follower_below_the_floor_of_the_throttle_catches_up_only_after_the_load() {
     let status = simulation.fetch_status().unwrap();
     assert_eq!(status.epochs[0].tolerated_failure_count, 0);
     simulation.stop_faults();
+    // At 10 kB/s, the log that the node has missed takes 870 s.
     simulation.network.bytes_per_ms.insert(FAULTY_NODE, 20);
     simulation.wait_for_status("the replicas are rebuilt", 600_000, |status| {
         status.epochs[0].tolerated_failure_count == 1

@@ -11,7 +11,7 @@ use asterism_storage::Disk;
 use rand::RngExt;
 use rayon::prelude::*;
 
-use super::create_scenario_without_log;
+use super::create_scenario;
 use crate::faults::recovery::OUTAGE_MS;
 use crate::faults::recovery::create_recover_command;
 use crate::model::assert_at_least;
@@ -35,6 +35,19 @@ enum Survivor {
 }
 
 pub(super) fn start_without_log(seed: u64, storage_node_count: u16, length_s: u64) -> Simulation {
+    start_cluster(false, seed, storage_node_count, length_s)
+}
+
+fn run_with_and_without_log(run_test: impl Fn(bool) + Sync + Send) {
+    [false, true].into_par_iter().for_each(run_test);
+}
+
+fn start_cluster(
+    has_report_log: bool,
+    seed: u64,
+    storage_node_count: u16,
+    length_s: u64,
+) -> Simulation {
     let Scenario {
         tuning,
         shard_count,
@@ -47,10 +60,12 @@ pub(super) fn start_without_log(seed: u64, storage_node_count: u16, length_s: u6
         replication_factor: (storage_node_count > 3).then_some(3),
         tuning,
         shard_count,
-        ..create_scenario_without_log(length_s, 1)
+        has_report_log,
+        ..create_scenario(length_s, 1)
     };
     scenario.schedule.origin_s = Simulation::new(scenario.clone()).now_ms / 1000;
     let mut simulation = start_simulation(scenario);
+    simulation.model.is_log_complete = has_report_log;
     (0..3).for_each(|_| simulation.send_new_reports());
     let duration_ms = simulation.rng.random_range(3000..6000);
     simulation.run_for(duration_ms);
@@ -92,13 +107,20 @@ impl Simulation {
         epochs.any(|entry| entry.epoch == epoch && entry.is_incomplete)
     }
 
-    /// Checks that the reports from before `time_ms` count. Then every client sends its reports
-    /// again, so the final counts must be exact. Returns false if the epoch refuses them.
+    /// Checks that the reports from before `time_ms` count, or with a log all. Then every client sends
+    /// its reports again, so the final counts must be exact. Returns false if the epoch refuses them.
     fn check_recovered_epoch(&mut self, time_ms: u64) -> bool {
         self.run_until("every node is ready", 30_000, |simulation| {
             simulation.are_all_ready()
         });
-        assert!(self.is_incomplete(EPOCH));
+        assert_eq!(self.is_incomplete(EPOCH), !self.scenario.has_report_log);
+        let time_ms = match self.scenario.has_report_log {
+            true => self.now_ms,
+            false => time_ms,
+        };
+        self.wait_for_status("no rebuild runs", 30_000, |status| {
+            status.epochs[0].rebuild_percent.is_none()
+        });
         let replay_ms = self.now_ms + 8000;
         self.run_for(8000);
         let process = self.select_ready_process().unwrap();
@@ -142,8 +164,13 @@ impl Simulation {
 }
 
 /// Returns whether the epoch continues after the recovery.
-fn lose_majority(seed: u64, storage_node_count: u16, survivor: Survivor) -> bool {
-    let mut simulation = start_without_log(seed, storage_node_count, 70);
+fn lose_majority(
+    has_report_log: bool,
+    seed: u64,
+    storage_node_count: u16,
+    survivor: Survivor,
+) -> bool {
+    let mut simulation = start_cluster(has_report_log, seed, storage_node_count, 70);
     let mut victims = simulation.fetch_status().unwrap().epochs[0].shards[0]
         .replicas
         .clone();
@@ -201,8 +228,10 @@ fn run_seeds(seed_count: u64, storage_node_count: u16, survivor: Survivor) -> u6
     let seed_count =
         std::env::var("RECOVERY_SEED_COUNT").map_or(seed_count, |count| count.parse().unwrap());
     let run_seed = |seed| {
-        std::panic::catch_unwind(|| u64::from(lose_majority(seed, storage_node_count, survivor)))
-            .unwrap_or_else(|_| panic!("seed={seed} {survivor:?}"))
+        std::panic::catch_unwind(|| {
+            u64::from(lose_majority(false, seed, storage_node_count, survivor))
+        })
+        .unwrap_or_else(|_| panic!("seed={seed} {survivor:?}"))
     };
     let continued_count = (0..seed_count).into_par_iter().map(run_seed).sum();
     println!(
@@ -232,48 +261,70 @@ fn lost_shards_continue_beside_shards_that_kept_their_majority() {
 }
 
 #[test]
-fn nodes_that_are_down_must_be_declared_lost_and_stay_fenced() {
-    let mut simulation = start_without_log(0, 3, 90);
-    simulation.inject_crash(SURVIVOR, 2000);
-    let time_ms = simulation.now_ms - REPLICATION_DELAY_MS;
-    simulation.run_for(1900);
-    VICTIMS
-        .into_iter()
-        .for_each(|id| simulation.inject_crash(id, 1_000));
-    let lost_hosts = VICTIMS.map(|id| (id, simulation.hosts.remove(&id).unwrap()));
-    simulation.run_outage();
-    for (lost_nodes, expected) in [
-        (vec![], "recover --lost-node 2 --lost-node 3 --yes"),
-        (vec![NodeId(2)], "recover --lost-node 2 --lost-node 3 --yes"),
-        (vec![NodeId(2), NodeId(3), NodeId(4)], "node 4 is up"),
-        (
-            vec![NodeId(2), NodeId(3), NodeId(9)],
-            "node 9 was never a member",
-        ),
-    ] {
-        simulation.expect_rejection(create_recover_command(lost_nodes), expected);
-    }
-    simulation.run_recovery(SURVIVOR, &VICTIMS);
-    for id in [NodeId(5), NodeId(6)] {
-        let command = AdminCommand::AddNode(create_member(id, true));
-        assert_eq!(simulation.send_command(SURVIVOR, command), Some(Ok(())));
-        simulation
-            .hosts
-            .insert(id, Host::new(true, &mut simulation.rng));
-        simulation.start_node(id);
-    }
-    assert!(simulation.check_recovered_epoch(time_ms));
+fn epoch_with_a_log_continues_unmarked_from_any_survivor() {
+    use Survivor::{CatchingUp, Current, Down, Partitioned, Restarted};
+    let cases = [
+        (3, Current),
+        (3, Restarted),
+        (3, Down),
+        (3, CatchingUp),
+        (3, Partitioned),
+        (4, Down),
+        (6, Current),
+    ];
+    (cases.into_par_iter().enumerate()).for_each(|(seed, (node_count, survivor))| {
+        assert!(
+            lose_majority(true, seed as u64, node_count, survivor),
+            "{survivor:?}"
+        );
+    });
+}
 
-    // Together they are a majority of the old configuration, with longer logs than the survivor had.
-    simulation.hosts.extend(lost_hosts);
-    VICTIMS.into_iter().for_each(|id| simulation.start_node(id));
-    simulation.run_for(15_000);
-    for id in VICTIMS {
-        let host = simulation.hosts.remove(&id).unwrap();
-        assert!(!host.is_ready());
-        assert_eq!(host.disk.list_files(Path::new("epochs")).unwrap().len(), 0);
-    }
-    simulation.finish_after_next_epoch();
+#[test]
+fn nodes_that_are_down_must_be_declared_lost_and_stay_fenced() {
+    run_with_and_without_log(|has_report_log| {
+        let mut simulation = start_cluster(has_report_log, 0, 3, 90);
+        simulation.inject_crash(SURVIVOR, 2000);
+        let time_ms = simulation.now_ms - REPLICATION_DELAY_MS;
+        simulation.run_for(1900);
+        VICTIMS
+            .into_iter()
+            .for_each(|id| simulation.inject_crash(id, 1_000));
+        let lost_hosts = VICTIMS.map(|id| (id, simulation.hosts.remove(&id).unwrap()));
+        simulation.run_outage();
+        for (lost_nodes, expected) in [
+            (vec![], "recover --lost-node 2 --lost-node 3 --yes"),
+            (vec![NodeId(2)], "recover --lost-node 2 --lost-node 3 --yes"),
+            (vec![NodeId(2), NodeId(3), NodeId(4)], "node 4 is up"),
+            (
+                vec![NodeId(2), NodeId(3), NodeId(9)],
+                "node 9 was never a member",
+            ),
+        ] {
+            simulation.expect_rejection(create_recover_command(lost_nodes), expected);
+        }
+        simulation.run_recovery(SURVIVOR, &VICTIMS);
+        for id in [NodeId(5), NodeId(6)] {
+            let command = AdminCommand::AddNode(create_member(id, true));
+            assert_eq!(simulation.send_command(SURVIVOR, command), Some(Ok(())));
+            simulation
+                .hosts
+                .insert(id, Host::new(true, &mut simulation.rng));
+            simulation.start_node(id);
+        }
+        assert!(simulation.check_recovered_epoch(time_ms));
+
+        // Together they are a majority of the old configuration, with longer logs than the survivor had.
+        simulation.hosts.extend(lost_hosts);
+        VICTIMS.into_iter().for_each(|id| simulation.start_node(id));
+        simulation.run_for(15_000);
+        for id in VICTIMS {
+            let host = simulation.hosts.remove(&id).unwrap();
+            assert!(!host.is_ready());
+            assert_eq!(host.disk.list_files(Path::new("epochs")).unwrap().len(), 0);
+        }
+        simulation.finish_after_next_epoch();
+    });
 }
 
 #[test]
@@ -312,49 +363,55 @@ fn forced_close_counts_the_reports_of_the_survivor() {
 
 #[test]
 fn result_files_with_one_copy_and_a_missed_epoch_are_recovered() {
-    let mut simulation = start_without_log(3, 3, 15);
-    simulation.wait_for_status("epoch 0 is closed", 20_000, |status| {
-        status.epochs[0].state == EpochState::Closed
-            && status.epochs[0].tolerated_failure_count == 2
+    run_with_and_without_log(|has_report_log| {
+        let mut simulation = start_cluster(has_report_log, 3, 3, 15);
+        simulation.wait_for_status("epoch 0 is closed", 20_000, |status| {
+            status.epochs[0].state == EpochState::Closed
+                && status.epochs[0].tolerated_failure_count == 2
+        });
+        // The survivor misses the creation of epoch 2, which starts 30 s after the origin.
+        let loss_ms = simulation.scenario.schedule.start_ms(Epoch::new(2)) + 1000;
+        simulation.inject_crash(SURVIVOR, loss_ms + 100 - simulation.now_ms);
+        simulation.run_for(loss_ms - simulation.now_ms);
+        simulation.inject_crash(NodeId(4), 100);
+        VICTIMS
+            .into_iter()
+            .for_each(|id| simulation.inject_empty_disk(id, 100));
+        simulation.run_outage();
+        simulation.model.stopped_epochs.extend(
+            [1, 2]
+                .map(Epoch::new)
+                .into_iter()
+                .filter(|_| !has_report_log),
+        );
+        simulation.run_recovery(SURVIVOR, &[]);
+        simulation.run_until("every node is ready", 30_000, |simulation| {
+            simulation.are_all_ready()
+        });
+        assert_eq!(
+            [0, 1, 2].map(|epoch| simulation.is_incomplete(Epoch::new(epoch))),
+            [false, !has_report_log, !has_report_log]
+        );
+        simulation.finish_after_next_epoch();
     });
-    // The survivor misses the creation of epoch 2, which starts 30 s after the origin.
-    let loss_ms = simulation.scenario.schedule.start_ms(Epoch::new(2)) + 1000;
-    simulation.inject_crash(SURVIVOR, loss_ms + 100 - simulation.now_ms);
-    simulation.run_for(loss_ms - simulation.now_ms);
-    simulation.inject_crash(NodeId(4), 100);
-    VICTIMS
-        .into_iter()
-        .for_each(|id| simulation.inject_empty_disk(id, 100));
-    simulation.run_outage();
-    simulation
-        .model
-        .stopped_epochs
-        .extend([Epoch::new(1), Epoch::new(2)]);
-    simulation.run_recovery(SURVIVOR, &[]);
-    simulation.run_until("every node is ready", 30_000, |simulation| {
-        simulation.are_all_ready()
-    });
-    assert_eq!(
-        [0, 1, 2].map(|epoch| simulation.is_incomplete(Epoch::new(epoch))),
-        [false, true, true]
-    );
-    simulation.finish_after_next_epoch();
 }
 
 #[test]
 fn epoch_closes_although_a_shard_has_no_survivor() {
-    let mut simulation = start_without_log(4, 7, 40);
-    let holders = simulation.fetch_status().unwrap().epochs[0].shards[0]
-        .replicas
-        .clone();
-    for &id in &holders {
-        simulation.inject_crash(id, 100);
-        simulation.hosts.remove(&id);
-    }
-    simulation.run_outage();
-    simulation.run_recovery(NodeId(8), &holders);
-    assert!(!simulation.check_recovered_epoch(0));
-    simulation.finish_after_next_epoch();
+    run_with_and_without_log(|has_report_log| {
+        let mut simulation = start_cluster(has_report_log, 4, 7, 40);
+        let holders = simulation.fetch_status().unwrap().epochs[0].shards[0]
+            .replicas
+            .clone();
+        for &id in &holders {
+            simulation.inject_crash(id, 100);
+            simulation.hosts.remove(&id);
+        }
+        simulation.run_outage();
+        simulation.run_recovery(NodeId(8), &holders);
+        assert_eq!(simulation.check_recovered_epoch(0), has_report_log);
+        simulation.finish_after_next_epoch();
+    });
 }
 
 #[test]
@@ -412,26 +469,28 @@ fn node_with_the_last_copy_of_a_result_file_can_be_declared_lost() {
 
 #[test]
 fn original_disks_that_return_after_the_recovery_are_rebuilt() {
-    let mut simulation = start_without_log(1, 3, 80);
-    simulation.inject_crash(SURVIVOR, 2000);
-    let time_ms = simulation.now_ms - REPLICATION_DELAY_MS;
-    simulation.run_for(1900);
-    let disks = VICTIMS.map(|id| (id, simulation.hosts[&id].disk.clone()));
-    VICTIMS
-        .into_iter()
-        .for_each(|id| simulation.inject_empty_disk(id, 100));
-    simulation.run_outage();
-    simulation.run_recovery(SURVIVOR, &[]);
-    assert!(simulation.check_recovered_epoch(time_ms));
-    simulation.run_for(8000);
-    for (id, disk) in disks {
-        simulation.replace_disk(id, disk, 100);
-    }
-    simulation.run_outage();
-    // The swap has erased the replicas that were rebuilt.
-    simulation.run_recovery(SURVIVOR, &[]);
-    assert!(simulation.check_recovered_epoch(simulation.now_ms - 2 * OUTAGE_MS));
-    simulation.finish_after_next_epoch();
+    run_with_and_without_log(|has_report_log| {
+        let mut simulation = start_cluster(has_report_log, 1, 3, 80);
+        simulation.inject_crash(SURVIVOR, 2000);
+        let time_ms = simulation.now_ms - REPLICATION_DELAY_MS;
+        simulation.run_for(1900);
+        let disks = VICTIMS.map(|id| (id, simulation.hosts[&id].disk.clone()));
+        VICTIMS
+            .into_iter()
+            .for_each(|id| simulation.inject_empty_disk(id, 100));
+        simulation.run_outage();
+        simulation.run_recovery(SURVIVOR, &[]);
+        assert!(simulation.check_recovered_epoch(time_ms));
+        simulation.run_for(8000);
+        for (id, disk) in disks {
+            simulation.replace_disk(id, disk, 100);
+        }
+        simulation.run_outage();
+        // The swap has erased the replicas that were rebuilt.
+        simulation.run_recovery(SURVIVOR, &[]);
+        assert!(simulation.check_recovered_epoch(simulation.now_ms - 2 * OUTAGE_MS));
+        simulation.finish_after_next_epoch();
+    });
 }
 
 #[test]
@@ -470,29 +529,31 @@ fn result_file_of_a_replica_that_the_recovery_replaced_is_no_divergence() {
 
 #[test]
 fn destroyed_metadata_directory_on_a_majority_costs_no_shard() {
-    fn overwrite_files(disk: &dyn Disk, byte: u8) {
-        for path in disk.list_files(Path::new("metadata")).unwrap() {
-            let file = disk.open_file(&path).unwrap();
-            let content = vec![byte; file.get_size().unwrap() as usize];
-            file.write_at(0, &content).unwrap();
+    run_with_and_without_log(|has_report_log| {
+        fn overwrite_files(disk: &dyn Disk, byte: u8) {
+            for path in disk.list_files(Path::new("metadata")).unwrap() {
+                let file = disk.open_file(&path).unwrap();
+                let content = vec![byte; file.get_size().unwrap() as usize];
+                file.write_at(0, &content).unwrap();
+            }
         }
-    }
-    let faults: [fn(&dyn Disk); 3] = [
-        |disk| overwrite_files(disk, 0xa5),
-        |disk| overwrite_files(disk, 0),
-        |disk| disk.remove_directory(Path::new("metadata")).unwrap(),
-    ];
-    faults.into_par_iter().for_each(|destroy_directory| {
-        let mut simulation = start_without_log(0, 3, 60);
-        for id in VICTIMS {
-            simulation.inject_crash(id, 100);
-            simulation.faults.damaged_nodes.push(id);
-            destroy_directory(&simulation.hosts[&id].disk);
-        }
-        simulation.run_for(OUTAGE_MS);
-        simulation.run_recovery(SURVIVOR, &[]);
-        simulation.run_for(5000);
-        assert!(!simulation.is_incomplete(EPOCH));
-        simulation.finish_after_next_epoch();
+        let faults: [fn(&dyn Disk); 3] = [
+            |disk| overwrite_files(disk, 0xa5),
+            |disk| overwrite_files(disk, 0),
+            |disk| disk.remove_directory(Path::new("metadata")).unwrap(),
+        ];
+        faults.into_par_iter().for_each(|destroy_directory| {
+            let mut simulation = start_cluster(has_report_log, 0, 3, 60);
+            for id in VICTIMS {
+                simulation.inject_crash(id, 100);
+                simulation.faults.damaged_nodes.push(id);
+                destroy_directory(&simulation.hosts[&id].disk);
+            }
+            simulation.run_for(OUTAGE_MS);
+            simulation.run_recovery(SURVIVOR, &[]);
+            simulation.run_for(5000);
+            assert!(!simulation.is_incomplete(EPOCH));
+            simulation.finish_after_next_epoch();
+        });
     });
 }

@@ -1,6 +1,6 @@
 //! What reads and the status say after a restore, in a cluster with a report log.
 
-use asterism_cluster::{Event, JobQueue, LogId, Tuning};
+use asterism_cluster::{Event, JobQueue, LogId, RaftGroupId, Tuning};
 use asterism_cluster_api::{CauseCode, Deletion, EpochState, IntakeOutcome, NodeId};
 use asterism_protocol::Epoch;
 use asterism_shard::{ShardId, ShardResponse};
@@ -314,6 +314,27 @@ fn mark_of_a_restarted_majority_ends_when_the_writer_closes_its_gap() {
     simulation.inject_crash(NODES[0], 100);
     simulation.store.outage = None;
     wait_for_close(&mut simulation);
+    assert!(!simulation.is_incomplete(EPOCH));
+}
+
+/// All nodes restart, and the replicas of node 2 start only after a gap has opened.
+#[test]
+fn gap_that_opens_after_a_restart_marks_nothing() {
+    let mut simulation = start_idle_cluster(60);
+    assert_eq!(simulation.submit_report(NODES[3]), IntakeOutcome::Accepted);
+    simulation.run_for(3000);
+    simulation.get_host_mut(NODES[1]).get_job_delay_ms = |queue| match queue {
+        JobQueue::Replica(RaftGroupId::Shard(..)) => 12_000,
+        _ => 0,
+    };
+    for id in NODES {
+        simulation.inject_crash(id, 100);
+    }
+    simulation.run_for(8000);
+    simulation.get_host_mut(NODES[1]).get_job_delay_ms = |_| 0;
+    simulation.store.outage = Some(StoreOutage::Refused);
+    assert_eq!(simulation.submit_report(NODES[3]), IntakeOutcome::Accepted);
+    simulation.run_for(RESTART_TIMEOUT_MS);
     assert!(!simulation.is_incomplete(EPOCH));
 }
 

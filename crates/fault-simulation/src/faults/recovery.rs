@@ -42,7 +42,6 @@ impl Simulation {
         }
         self.inject_empty_disk(NodeId(2), 100);
         self.inject_empty_disk(NodeId(3), 100);
-        self.record_unlogged_carriers(OUTAGE_MS + PIPELINE_DELAY_MS);
         self.run_outage();
         self.run_recovery(NodeId(1), &[]);
         self.apply_recovery_remedies();

@@ -164,29 +164,6 @@ impl Simulation {
         faults.has_destroyed_disk &= !is_healthy;
     }
 
-    /// A named schedule's epoch can be shorter than the outage. If the nodes are lost after they have
-    /// created it, relays may have the next one's key, which the log lacks. See `docs/fault-model.md`.
-    pub fn record_unlogged_carriers(&mut self, outage_ms: u64) {
-        let schedules = self.scenario.schedules();
-        for schedule in schedules
-            .iter()
-            .skip(1)
-            .filter(|_| self.scenario.relays.is_some())
-        {
-            let carrier = schedule.epoch_at(self.now_ms).next().next();
-            let is_created = schedule
-                .epoch_at(self.now_ms + schedule.get_min_length_ms() / 2)
-                .next()
-                == carrier;
-            let start_ms = schedule.start_ms(carrier);
-            if is_created && start_ms <= self.now_ms + outage_ms {
-                let epochs = self.scenario.iterate_epochs(start_ms..=start_ms);
-                (self.relays.faults.undecidable_epochs)
-                    .extend(epochs.filter(|&epoch| schedules.can_carry(carrier, epoch)));
-            }
-        }
-    }
-
     fn inject_relay_fault(&mut self) {
         let scenario = self.get_relay_scenario();
         let is_overlapping = scenario.profile == Profile::Overlapping;

@@ -22,6 +22,8 @@ pub(crate) struct LogStore {
     pub max_delay_ms: u64,
     /// Replaces the delay of the next write to a stream.
     pub next_object_delay_ms: Option<u64>,
+    /// Records the objects that are read, unless it is `None`.
+    pub read_objects: Option<BTreeSet<ObjectId>>,
     /// Separate, so that the number of requests does not change the faults of a seed.
     rng: StdRng,
 }
@@ -45,6 +47,7 @@ impl LogStore {
             outage: None,
             max_delay_ms: 2,
             next_object_delay_ms: None,
+            read_objects: None,
             rng: StdRng::seed_from_u64(seed),
         }
     }
@@ -59,6 +62,9 @@ impl Simulation {
     pub(super) fn start_store_call(&mut self, id: ProcessId, call: StoreCall) {
         let request = (call.create_request)();
         let is_object = matches!(&request, StoreRequest::Create { key, .. } if ObjectId::parse_key(key).is_some());
+        if let (StoreRequest::Read { key }, Some(ids)) = (&request, &mut self.store.read_objects) {
+            ids.extend(ObjectId::parse_key(key));
+        }
         let delay_ms = (self.store.next_object_delay_ms.take_if(|_| is_object))
             .unwrap_or_else(|| self.store.draw_delay_ms());
         let is_misconfigured = self.store.misconfigured_nodes.contains(&id.0);
