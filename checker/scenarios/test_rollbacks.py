@@ -68,7 +68,7 @@ def deliver_cohort(scenario, values, client_count, *node_ids):
     assert scenario.client.deliver_reports(reports, urls, RESTART_TIMEOUT_S) == client_count
 
 
-def restore_without_witness(scenario, restore, values, delay_s=0):
+def restore_without_witness(scenario, restore, values, delay_s=0, is_one_object=False):
     """Only node 1, which is down, has the last 40 of 100 reports. Starts nodes 2 and 3."""
     cluster = scenario.cluster
     scenario.start_servers()
@@ -77,9 +77,12 @@ def restore_without_witness(scenario, restore, values, delay_s=0):
     cluster.kill_nodes(3)
     scenario.wait_for_reveal(1, 2)
     backup = copy_data(cluster.nodes[2])
-    # The second object of node 1's stream has the position of the first, so the log shows the loss.
-    deliver_cohort(scenario, values, 20, 1)
-    deliver_cohort(scenario, values, 20, 1)
+    if is_one_object:
+        deliver_cohort(scenario, values, 40, 1, 2)
+    else:
+        # The second object of node 1's stream has the position of the first, so the log shows the loss.
+        deliver_cohort(scenario, values, 20, 1)
+        deliver_cohort(scenario, values, 20, 1)
     time.sleep(delay_s)
     cluster.kill_nodes(1, 2)
     restore(cluster.nodes[2], backup)
@@ -106,6 +109,21 @@ def test_restore_waits_for_its_witness(create_scenario, restore, save_delay_s, w
     restore_without_witness(scenario, restore, values, save_delay_s)
     scenario.start_recorders()
     time.sleep(witness_delay_s)
+    scenario.cluster.start_nodes(1)
+    scenario.cluster.wait_until_replicated()
+    scenario.check_promises()
+    for url in scenario.cluster.list_urls("operator"):
+        assert scenario.client.read_export(url, 0).get_counts()[values][0] == 100
+    assert not scenario.cluster.wait_for_status()["epochs"][0]["is_incomplete"]
+
+
+@pytest.mark.parametrize("restore", [roll_back_invisibly, replace_directory])
+def test_restore_that_lacks_only_the_last_object_loses_nothing(create_scenario, restore):
+    """The log equals that of a crash before the object's commit, so node 2 may vote without its witness."""
+    scenario, values = create_scenario(), generate_values()
+    restore_without_witness(scenario, restore, values, 2, is_one_object=True)
+    scenario.start_recorders()
+    time.sleep(10)
     scenario.cluster.start_nodes(1)
     scenario.cluster.wait_until_replicated()
     scenario.check_promises()

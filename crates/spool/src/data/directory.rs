@@ -1,6 +1,7 @@
 //! Loads, creates and erases the files of the spool directory.
 
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use asterism_protocol::Epoch;
@@ -101,9 +102,9 @@ fn load_file(disk: &dyn Disk, path: &Path) -> Result<Option<LoadedFile>, ReadErr
     let (envelope_count, end_offset) = match decoder.header.count_envelopes() {
         Some(count) => (count, size_bytes),
         None => {
-            file.sync()?;
             let mut batches = Batches::default();
             let end_offset = read_journal(&decoder, &*file, decoder.body_offset, &mut batches)?;
+            rewrite_commits(&*file, decoder.body_offset..end_offset.min(size_bytes))?;
             (batches.count_envelopes() as u32, end_offset)
         }
     };
@@ -118,6 +119,22 @@ fn load_file(disk: &dyn Disk, path: &Path) -> Result<Option<LoadedFile>, ReadErr
         size_bytes,
         tail: classify_tail(&*file, end_offset..size_bytes)?,
     }))
+}
+
+/// Makes the commits at `offsets` of a journal durable. After a failed fsync, their pages may be only in
+/// the cache, and no later fsync writes them unless they are written again.
+fn rewrite_commits(file: &(dyn File + 'static), offsets: Range<u64>) -> Result<(), ReadError> {
+    // The page with the key was durable before the file had its name.
+    let start_offset = (offsets.start).next_multiple_of(DIRECT_IO_ALIGNMENT_BYTES as u64);
+    if start_offset < offsets.end {
+        let pages = file.read_range(start_offset, (offsets.end - start_offset) as usize)?;
+        match file.write_at(start_offset, &pages) {
+            // A full copy-on-write file system must not prevent the deliveries that free its space.
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => {}
+            result => result?,
+        }
+    }
+    Ok(file.sync()?)
 }
 
 pub(crate) fn parse_file_id(path: &Path) -> Option<FileId> {

@@ -57,6 +57,32 @@ fn seized_disks_show_no_upload_boundary() {
     }
 }
 
+/// The pages of the failed fsync stay readable, and no later fsync writes them.
+#[test]
+fn journal_that_a_start_has_read_after_a_failed_fsync_survives_a_power_loss() {
+    for seed in 0..10 {
+        let mut world = World::start_with(seed, 3, create_settings());
+        world.send_uploads(0, 0..1);
+        let disk = world.relays[0].disk.clone();
+        let path = world.list_files(0).remove(0);
+        let synced_bytes = read_file(&disk, &path).len();
+        disk.set_sync_failure(true);
+        world.submit_upload(0, 1, EPOCH, false);
+        for _ in 0..1000 {
+            if read_file(&disk, &path).len() == synced_bytes {
+                world.run_for(1);
+            }
+        }
+        world.kill_relay(0);
+        disk.set_sync_failure(false);
+        let content = read_file(&disk, &path);
+        assert!(content.len() > synced_bytes);
+        world.restart_relay(0);
+        disk.lose_power();
+        assert!(read_file(&disk, &path) == content, "seed={seed}");
+    }
+}
+
 #[test]
 fn key_is_destroyed_with_its_file_also_after_a_restart() {
     let mut world = World::start();
