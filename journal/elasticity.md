@@ -71,12 +71,16 @@ Three cores cannot saturate four nodes, so these runs compare the CPU time of th
 | Load | Cores per node before | After | Gain | Balanced after |
 |---|---|---|---|---|
 | `girasol` through relays, 15,000 reports/s. The run was stopped before its verification. | 0.086, 0.083, 0.085 | 0.071, 0.068, 0.065, 0.070 | 21% | 20 s |
+| The same at 20,000 reports/s, verified | 0.118, 0.117, 0.116 | 0.064, 0.106, 0.060, 0.110 | 7% | 20 s |
 | `hot` in direct batches to the first three collectors, 30,000 reports/s, in an epoch that release 0.3.1 created | 0.118, 0.112, 0.112 | 0.097, 0.107, 0.086, 0.077 | 11% | 20 s |
 
-**Neither shows the target of 80% of the proportional gain.** At these rates, a node's fixed cost of about 0.035 cores is 30 to 40% of its total, and an added node does not divide it.
-Without that estimate, the first row gains about 40%. In the second, the new collector had no reports, and the busiest node leads three shards, so a leader costs more than 1.4 followers there. A saturated cluster is unmeasured.
+**No run shows the target of 80% of the proportional gain.** At these rates, a node's fixed cost of about 0.035 cores is 30 to 40% of its total, and an added node does not divide it.
+Without that estimate, the first row gains about 40%. In the third, the new collector had no reports, and the busiest node leads three shards, so a leader costs more than 1.4 followers there. A saturated cluster is unmeasured.
 
-Through relays, the new collector had a quarter of the reports within 10 s. The second run counted exactly, without a mark or a retry, and its slowest acknowledgement after the addition took 95 ms.
+In the first run, the new collector had a quarter of the reports within 10 s. In the second, the collectors got 11, 39, 11 and 39%, presumably because large and small deliveries alternated in step with the relays' rotation.
+Each round of that rotation now starts one collector later, which has not been measured.
+
+The last two runs counted exactly and without a mark. Their slowest acknowledgements after the addition took 214 and 95 ms.
 
 ## Limits
 

@@ -201,7 +201,7 @@ impl Gateways {
         candidates.retain(|url| !is_any_healthy || is_healthy(url));
         (self.backoffs.lock()).filter_collectors(&mut candidates, self.read_time_ms());
         (self.distances.lock()).filter_collectors(&mut candidates, self.read_time_ms());
-        let url = candidates[request_number.checked_rem(candidates.len())?];
+        let url = candidates[select_index(request_number, candidates.len())?];
         urls.retain(|&other| other != url);
         Some(url)
     }
@@ -213,4 +213,27 @@ fn parse_gateway_urls(urls: &[String]) -> Result<Arc<[String]>, RelayError> {
     }
     let urls = urls.iter().map(|url| parse_base_url(url));
     urls.collect::<Result<_, _>>().map_err(RelayError::Gateway)
+}
+
+/// Selects the candidates in turn, and starts each round one later. Otherwise requests that alternate
+/// between large and small would give half of an even number of collectors all large ones.
+fn select_index(request_number: usize, candidate_count: usize) -> Option<usize> {
+    let round_number = request_number.checked_div(candidate_count)?;
+    Some(request_number.wrapping_add(round_number) % candidate_count)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::select_index;
+
+    #[test]
+    fn each_collector_gets_an_equal_part_of_every_second_or_third_request() {
+        for (candidate_count, period) in [(2, 2), (3, 2), (3, 3), (4, 2), (6, 2), (6, 3)] {
+            let mut counts = vec![0; candidate_count];
+            for index in 0..candidate_count * candidate_count {
+                counts[select_index(index * period, candidate_count).unwrap()] += 1;
+            }
+            assert_eq!(counts, vec![candidate_count; candidate_count]);
+        }
+    }
 }
