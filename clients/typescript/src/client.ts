@@ -167,12 +167,11 @@ export class Client {
   private async saveRecordings(recordings: Recording[]): Promise<void> {
     const retired = recordings.filter(({ metric }) => this.sender.isRetired(metric.id));
     const collected = recordings.filter((recording) => !retired.includes(recording));
-    const hasWork =
-      collected.length > 0 &&
-      (await this.stored.saveRecordings(collected, this.config.readUnixMs()));
+    const nowMs = this.config.readUnixMs();
+    if (this.stored.keepRedundant(collected, nowMs)) this.wakeLoops();
+    else if (await this.stored.saveRecordings(collected, nowMs)) this.announceChange();
     for (const { metric } of retired)
       this.config.onDrop({ metricName: metric.name, reason: "metric_retired" });
-    if (hasWork) this.announceChange();
   }
 
   private runPass(isFlushing: boolean, signal?: AbortSignal): Promise<Progress> {

@@ -15,6 +15,14 @@ export class RedundantEntries {
   /** With `StateData.enableCount` at the recording, which reveals another tab's opt-out. */
   private readonly entries = new Map<string, { entry: Entry; enableCount?: number }>();
 
+  get size(): number {
+    return this.entries.size;
+  }
+
+  addEntry(entry: Entry, enableCount: number | undefined): void {
+    this.entries.set(entry.id, { entry, enableCount });
+  }
+
   /** Inserts copies into `data`, and returns the IDs for `extractEntries`. */
   insertEntries(data: StateData): string[] {
     const storedIds = new Set(data.entries.map(({ id }) => id));
@@ -37,8 +45,8 @@ export class RedundantEntries {
     data.entries = data.entries.filter(({ isRedundant }) => !isRedundant);
     return () => {
       for (const id of insertedIds) if (!remaining.delete(id)) this.entries.delete(id);
-      for (const [id, entry] of remaining)
-        this.entries.set(id, { entry, enableCount: data.enableCount });
+      for (const entry of remaining.values())
+        this.addEntry(entry, data.enableCount);
     };
   }
 }

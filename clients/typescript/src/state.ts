@@ -166,6 +166,7 @@ export class State {
   pushMeasurement(metric: Metric, values: string[], nowMs: number): string {
     const { maxPendingCount } = this.config;
     const isFull = () =>
+      this.data.entries.length >= maxPendingCount &&
       this.listPendingEntries().filter(({ metricId }) => metricId === metric.id).length >=
       maxPendingCount;
     if (isFull()) this.removeExpiredData(nowMs);
@@ -175,13 +176,18 @@ export class State {
         `the queue of metric ${metric.name} has reached maxPendingCount ${maxPendingCount}`,
       );
     }
-    const schedule = findSchedule(this.config.schedules, metric);
-    const isRedundant = this.isRedundant(metric, schedule, nowMs) || undefined;
-    if (this.config.hasSessionBudget && !isRedundant)
+    const entry = this.createEntry(metric, values, nowMs);
+    if (this.config.hasSessionBudget && !entry.isRedundant)
       observeActivity(this.getSessionBudget(), this.config, nowMs);
-    const id = bytesToHex(randomBytes(12));
-    this.data.entries.push({
-      id,
+    this.data.entries.push(entry);
+    return entry.id;
+  }
+
+  /** Changes nothing. */
+  createEntry(metric: Metric, values: string[], nowMs: number): Entry {
+    const schedule = findSchedule(this.config.schedules, metric);
+    return {
+      id: bytesToHex(randomBytes(12)),
       metricId: metric.id,
       metricName: metric.name,
       numbering: schedule.numbering,
@@ -193,10 +199,9 @@ export class State {
       // A virtual machine's pause stops this clock too, and must not move a single value to a later epoch.
       systemUptimeMs: metric.mode === "all_values" ? this.config.readSystemUptimeMs() : undefined,
       hasOnDrop: this.config.hasOnDrop,
-      isRedundant,
+      isRedundant: this.isRedundant(metric, schedule, nowMs) || undefined,
       values,
-    });
-    return id;
+    };
   }
 
   /** Whether a measurement, or the erasure of used secrets, depends on the current epoch. */
@@ -564,13 +569,14 @@ export class State {
     const takenIds = new Set(
       entries.filter((entry) => entry.epoch === epoch).map(({ metricId }) => metricId),
     );
+    const excluded = new Set<Entry>();
     for (const entry of candidates) {
       const metric = this.getMetric(entry);
       if (metric.mode === "all_values") continue;
-      if (takenIds.has(metric.id) || sharedTags.includes(metric.id))
-        this.dropEntries("already_recorded", (other) => other === entry);
+      if (takenIds.has(metric.id) || sharedTags.includes(metric.id)) excluded.add(entry);
       takenIds.add(metric.id);
     }
+    this.dropEntries("already_recorded", (entry) => excluded.has(entry));
   }
 
   private isRedundant({ id, mode }: Metric, schedule: Schedule, nowMs: number): boolean {

@@ -1,21 +1,15 @@
-/** Transactions on the state, and its stored format `VERSION:SHA256:JSON`. */
+/** Transactions on the state. */
 
-import { bytesToHex, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
 import { findSchedule, type Config } from "./config.js";
 import { ClientError, convertError } from "./errors.js";
-import { hashParts } from "./protocol/encoding.js";
 import type { Recording } from "./recording.js";
 import { RedundantEntries } from "./redundancy.js";
-import {
-  createStateData,
-  migrateVersion1,
-  type StateData,
-  type StateDataVersion1,
-} from "./state-data.js";
+import { replaceDamagedState, StateCodec } from "./state-codec.js";
+import type { Entry, StateData } from "./state-data.js";
 import { State, type OptOut } from "./state.js";
 import type { TotalUpdate } from "./totals.js";
 
-const STATE_VERSION = "2";
 const STATE_LOST_MESSAGE =
   "the stored state is missing or damaged; its measurements are lost, and reporting resumes in the next epoch";
 
@@ -35,7 +29,7 @@ interface Calls {
   isOpen: boolean;
 }
 
-/** Keeps no copy of it in memory, because another tab or process can change the state at any time. */
+/** Each transaction reads the store, because another tab or process can change the state at any time. */
 export class StoredState {
   /**
    * The write of an opt-out has failed. It applies to every read and update until one is durable.
@@ -47,8 +41,32 @@ export class StoredState {
   /** No other update has started since, so a call that joins it keeps its order with an opt-out. */
   private openTransaction?: { calls: Calls; result: Promise<boolean> };
   private readonly redundant = new RedundantEntries();
+  private readonly codec: StateCodec;
+  /** The result of the latest update. It only decides whether a single value is redundant. */
+  private latest?: { state: State; enableCount?: number };
 
-  constructor(private readonly config: Config) {}
+  constructor(private readonly config: Config) {
+    this.codec = new StateCodec(config);
+  }
+
+  /**
+   * Returns true if all `recordings` are redundant, and then keeps them without a transaction. An
+   * opt-out since the latest update discards them at the next.
+   */
+  keepRedundant(recordings: Recording[], nowMs: number): boolean {
+    const { latest, unsaved, redundant } = this;
+    if (recordings.length === 0) return true;
+    if (!latest || unsaved || redundant.size + recordings.length >= this.config.maxPendingCount)
+      return false;
+    const entries: Entry[] = [];
+    for (const { metric, values } of recordings) {
+      const entry = metric.aggregate ? undefined : latest.state.createEntry(metric, values, nowMs);
+      if (!entry?.isRedundant) return false;
+      entries.push(entry);
+    }
+    for (const entry of entries) redundant.addEntry(entry, latest.enableCount);
+    return true;
+  }
 
   /**
    * Resolves to whether the sender has new work. The calls that arrive before a transaction reads the
@@ -134,7 +152,7 @@ export class StoredState {
   async readState(): Promise<State> {
     try {
       const text = await this.config.store.readState();
-      const data = decodeState(text, this.config) ?? replaceDamagedState(text);
+      const data = this.codec.decodeState(text) ?? replaceDamagedState(text);
       this.redundant.insertEntries(data);
       return this.createState(data);
     } catch (error) {
@@ -147,13 +165,14 @@ export class StoredState {
     this.openTransaction = undefined;
     let output!: T;
     let state!: State;
+    let enableCount: number | undefined;
     let applied: typeof this.unsaved;
     let retractedCalls: Call[] = [];
     let commitRedundantEntries!: () => void;
     const updateId = bytesToHex(randomBytes(8));
     try {
       await this.config.store.updateState((text) => {
-        const decoded = decodeState(text, this.config);
+        const decoded = this.codec.decodeState(text);
         const data = decoded ?? replaceDamagedState(text);
         applied = this.unsaved;
         retractedCalls = [...this.retractedCalls];
@@ -163,13 +182,14 @@ export class StoredState {
         output = applyTransition(state);
         if (state.drops.length > 0) (data.unreportedDrops ??= {})[updateId] = state.drops;
         commitRedundantEntries = this.redundant.extractEntries(data, redundantIds);
-        const json = JSON.stringify(data);
-        return `${STATE_VERSION}:${computeChecksum(STATE_VERSION, json)}:${json}`;
+        enableCount = data.enableCount;
+        return this.codec.encodeState(data);
       });
     } catch (error) {
       throw convertError("store", "cannot update the client's state", error);
     }
     commitRedundantEntries();
+    this.latest = { state, enableCount };
     if (this.unsaved === applied) this.unsaved = undefined;
     for (const call of retractedCalls) this.retractedCalls.delete(call);
     if (state.isLost) this.config.onError(new ClientError("state_lost", STATE_LOST_MESSAGE));
@@ -193,25 +213,4 @@ export class StoredState {
 function retractCall(state: State, { entryIds, updates }: Call): void {
   state.removeUnsealedEntries(new Set(entryIds));
   for (const update of [...updates].reverse()) state.totals.retractUpdate(update);
-}
-
-/** Returns `undefined` if the state is damaged. */
-function decodeState(text: string | undefined, config: Config): StateData | undefined {
-  if (text === undefined) return createStateData(false);
-  const [, version, checksum, json] = /^(\d+):(\w+):(.*)$/s.exec(text) ?? ["", "", "", ""];
-  if (checksum !== computeChecksum(version, json)) return undefined;
-  if (version === "1")
-    return migrateVersion1(JSON.parse(json) as StateDataVersion1, config.readUnixMs());
-  if (version !== STATE_VERSION)
-    throw new Error(`state version is ${version}, expected at most ${STATE_VERSION}`);
-  return JSON.parse(json) as StateData;
-}
-
-/** Keeps an opt-out that is still legible in `text`. JSON escapes the quotes of a recorded value. */
-function replaceDamagedState(text: string | undefined): StateData {
-  return { ...createStateData(true), isDisabled: text?.includes('"isDisabled":true') ?? false };
-}
-
-function computeChecksum(version: string, json: string): string {
-  return bytesToHex(hashParts(utf8ToBytes(`${version}:${json}`)));
 }

@@ -28,10 +28,12 @@ for (const attributeCount of [1, 3])
         LAUNCH_OPTIONS,
       );
       context.after(() => profile.close());
+      // The cluster stays in one window, which has only one session by default.
+      const options = { ...cluster.relayOptions, maxSendDelayMs: 0 };
       const [processTimesMs, longTasksMs]: number[][] = [[], []];
       for (let dayIndex = 0; dayIndex < 7; dayIndex++) {
         const tab = await profile.newPage();
-        await tab.goto(buildUrl({ ...cluster.relayOptions, maxSendDelayMs: 0 }));
+        await tab.goto(buildUrl({ ...options, metrics: metrics.slice(0, 1) }));
         const session = await profile.newCDPSession(tab);
         await session.send("Performance.enable");
         const readProcessMs = async () => {
@@ -40,12 +42,12 @@ for (const attributeCount of [1, 3])
         };
         const startMs = await readProcessMs();
         const durationsMs = await tab.evaluate(
-          async ({ metrics, isSequential }) => {
+          async ({ options, metrics, isSequential }) => {
             const durationsMs: number[] = [];
             new PerformanceObserver((list) =>
               durationsMs.push(...list.getEntries().map(({ duration }) => duration)),
             ).observe({ type: "longtask" });
-            const [client, calls] = [await clientPromise, [] as Promise<void>[]];
+            const [client, calls] = [await openClient(options), [] as Promise<void>[]];
             for (const { name, attributes } of metrics) {
               calls.push(
                 client.record(
@@ -60,7 +62,7 @@ for (const attributeCount of [1, 3])
             await new Promise((resolve) => setTimeout(resolve, 100));
             return durationsMs;
           },
-          { metrics, isSequential },
+          { options, metrics, isSequential },
         );
         processTimesMs.push(Math.round((await readProcessMs()) - startMs));
         longTasksMs.push(...durationsMs);

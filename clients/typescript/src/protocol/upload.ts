@@ -2,6 +2,7 @@
 
 import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { AEAD_AES_128_GCM, CipherSuite, KDF_HKDF_SHA256, KEM_DHKEM_X25519_HKDF_SHA256 } from "hpke";
+import { TimeSlicer } from "../time-slice.js";
 import { encodeInteger, hashParts } from "./encoding.js";
 
 const UPLOAD_VERSION = 2;
@@ -72,18 +73,21 @@ export class UploadLayout {
     const suite = createCipherSuite();
     const publicKey = await suite.DeserializePublicKey(envelopeKey);
     const info = concatBytes(utf8ToBytes("asterism-v1 envelope"), encodeInteger(epoch, 4));
-    const envelopes = this.listClasses(paddedCount).flatMap(({ size, count }, classIndex) => {
+    const [envelopes, slicer] = [[] as Uint8Array[], new TimeSlicer()];
+    for (const [classIndex, { size, count }] of this.listClasses(paddedCount).entries()) {
       const members = reports.filter(({ length }) => this.findClass(length) === classIndex);
       const prefix = encodeInteger(size, LENGTH_PREFIX_BYTES);
-      return Array.from({ length: count }, async (_, index) => {
+      for (let index = 0; index < count; index++) {
+        // A browser may complete these operations without ending the task.
+        await slicer.yieldIfDue();
         const report = members.at(index) ?? new Uint8Array();
         const plaintext = new Uint8Array(size - HPKE_OVERHEAD_BYTES);
         plaintext.set(concatBytes(encodeInteger(report.length, LENGTH_PREFIX_BYTES), report));
         const { encapsulatedSecret, ciphertext } = await suite.Seal(publicKey, plaintext, { info });
-        return concatBytes(prefix, encapsulatedSecret, ciphertext);
-      });
-    });
-    return concatBytes(...(await Promise.all(envelopes)));
+        envelopes.push(prefix, encapsulatedSecret, ciphertext);
+      }
+    }
+    return concatBytes(...envelopes);
   }
 
   /** Returns the padded count after each report, until one does not fit. */

@@ -9,6 +9,7 @@ export type PageSettings = Omit<ClientOptions, "store"> & {
 declare global {
   var clientPromise: Promise<Client>;
   var errorCodes: string[];
+  var openClient: (options: PageSettings) => Promise<Client>;
   var store: IndexedDbStore;
 }
 
@@ -17,6 +18,7 @@ const { relay, ...options } = JSON.parse(
 ) as PageSettings;
 globalThis.errorCodes = [];
 globalThis.store = new IndexedDbStore();
+globalThis.openClient = (options) => Client.open({ ...options, store });
 globalThis.clientPromise = Client.open({
   ...options,
   store,
