@@ -214,8 +214,9 @@ export class Client {
         const knownIds = new Set(isFlushing ? await this.listPendingIds() : []);
         const { nextDelayMs, lastError } = await this.runPass(isFlushing, signal);
         if (!isFlushing) {
+          const dueMs = performance.now() + nextDelayMs;
           await waitForTimeout(nextDelayMs, [wakeup, signal]);
-          if (wakeup.aborted) await this.waitForEndOfBurst(signal);
+          if (wakeup.aborted) await this.waitForEndOfBurst(signal, dueMs);
           continue;
         }
         // A relay lists a new metric within minutes.
@@ -253,8 +254,10 @@ export class Client {
     return state?.listPendingIds();
   }
 
-  private async waitForEndOfBurst(signal?: AbortSignal): Promise<void> {
-    const deadlineMs = performance.now() + Math.min(MAX_DEBOUNCE_MS, this.config.maxSendDelayMs);
+  /** Does not postpone a pass that is due at `dueMs` anyway. */
+  private async waitForEndOfBurst(signal?: AbortSignal, dueMs = Infinity): Promise<void> {
+    const maxDelayMs = Math.min(MAX_DEBOUNCE_MS, this.config.maxSendDelayMs);
+    const deadlineMs = Math.min(performance.now() + maxDelayMs, dueMs);
     for (;;) {
       const wakeup = this.wakeup.signal;
       const remainingMs = deadlineMs - performance.now();

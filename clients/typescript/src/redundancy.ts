@@ -45,8 +45,7 @@ export class RedundantEntries {
     data.entries = data.entries.filter(({ isRedundant }) => !isRedundant);
     return () => {
       for (const id of insertedIds) if (!remaining.delete(id)) this.entries.delete(id);
-      for (const entry of remaining.values())
-        this.addEntry(entry, data.enableCount);
+      for (const entry of remaining.values()) this.addEntry(entry, data.enableCount);
     };
   }
 }

@@ -35,7 +35,10 @@ export class StateCodec {
   encodeState(data: StateData): string {
     const json = JSON.stringify(data);
     if (json !== this.known?.json)
-      this.known = { text: `${STATE_VERSION}:${computeChecksum(STATE_VERSION, json)}:${json}`, json };
+      this.known = {
+        text: `${STATE_VERSION}:${computeChecksum(STATE_VERSION, json)}:${json}`,
+        json,
+      };
     return this.known.text;
   }
 }

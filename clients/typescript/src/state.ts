@@ -21,6 +21,7 @@ import {
 } from "./protocol/schedule.js";
 import { isSampled } from "./protocol/seal.js";
 import {
+  advanceFirstRunSession,
   createSessionBudget,
   observeActivity,
   observeSession,
@@ -168,7 +169,7 @@ export class State {
     const isFull = () =>
       this.data.entries.length >= maxPendingCount &&
       this.listPendingEntries().filter(({ metricId }) => metricId === metric.id).length >=
-      maxPendingCount;
+        maxPendingCount;
     if (isFull()) this.removeExpiredData(nowMs);
     if (isFull()) {
       throw new ClientError(
@@ -177,8 +178,11 @@ export class State {
       );
     }
     const entry = this.createEntry(metric, values, nowMs);
-    if (this.config.hasSessionBudget && !entry.isRedundant)
-      observeActivity(this.getSessionBudget(), this.config, nowMs);
+    if (this.config.hasSessionBudget && !entry.isRedundant) {
+      const budget = this.getSessionBudget();
+      observeActivity(budget, this.config, nowMs);
+      advanceFirstRunSession(budget, nowMs);
+    }
     this.data.entries.push(entry);
     return entry.id;
   }

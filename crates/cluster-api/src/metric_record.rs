@@ -44,6 +44,9 @@ pub struct MetricAnnotations {
     /// The earlier metric whose trend this one continues.
     #[serde(with = "since_v5")]
     pub supersedes: Option<String>,
+    /// For a metric with an `aggregate`, the metric that counts its clients during the measured period.
+    #[serde(with = "since_v5")]
+    pub population: Option<String>,
 }
 
 /// JSON and TOML omit an empty declaration, because release 0.3 refuses unknown fields. A derived
@@ -57,8 +60,12 @@ impl Serialize for MetricAnnotations {
         };
         let mut declarations = Vec::from(self.list_declarations());
         declarations.retain(|(_, names)| has_field(!names.is_empty()));
-        let has_supersedes = has_field(self.supersedes.is_some());
-        let field_count = 3 + declarations.len() + usize::from(has_supersedes);
+        let mut references = vec![
+            ("supersedes", &self.supersedes),
+            ("population", &self.population),
+        ];
+        references.retain(|(_, name)| has_field(name.is_some()));
+        let field_count = 3 + declarations.len() + references.len();
         let mut fields = serializer.serialize_struct("MetricAnnotations", field_count)?;
         fields.serialize_field("description", &self.description)?;
         fields.serialize_field("owner", &self.owner)?;
@@ -66,8 +73,8 @@ impl Serialize for MetricAnnotations {
         for (field, names) in declarations {
             fields.serialize_field(field, names)?;
         }
-        if has_supersedes {
-            fields.serialize_field("supersedes", &self.supersedes)?;
+        for (field, name) in references {
+            fields.serialize_field(field, name)?;
         }
         fields.end()
     }
@@ -88,6 +95,7 @@ impl MetricAnnotations {
     /// Returns whether a field is set that release 0.3 lacks.
     pub fn has_declarations(&self) -> bool {
         self.supersedes.is_some()
+            || self.population.is_some()
             || (self.list_declarations().iter()).any(|(_, names)| !names.is_empty())
     }
 
@@ -135,21 +143,22 @@ impl MetricAnnotations {
         }
     }
 
-    /// Checks `supersedes` of `metric` against `metrics`, which are in the order of their registration.
-    pub fn validate_predecessor(&self, metric: &Metric, metrics: &[Metric]) -> Result<(), String> {
-        let Some(name) = &self.supersedes else {
-            return Ok(());
-        };
-        let mut earlier_metrics = metrics.iter().take_while(|&other| other != metric);
-        let expected = match earlier_metrics.find(|other| other.name() == name) {
-            None => "a metric that is registered before this one",
-            Some(other) if other.schedule() != metric.schedule() => "a metric on the same schedule",
-            Some(other) if [other.mode(), metric.mode()].contains(&Mode::DifferentiallyPrivate) => {
-                "neither metric to be differentially_private"
+    /// Checks the earlier metrics that `metric` names: `supersedes` and `population`. `metrics` are in the
+    /// order of their registration.
+    pub fn validate_references(&self, metric: &Metric, metrics: &[Metric]) -> Result<(), String> {
+        let has_aggregate = |metric: &Metric| metric.aggregate().is_some();
+        validate_reference("supersedes", &self.supersedes, metric, metrics, |other| {
+            (has_aggregate(other) != has_aggregate(metric)).then_some(
+                "both metrics or neither to have an aggregate, because they describe different periods",
+            )
+        })?;
+        validate_reference("population", &self.population, metric, metrics, |other| {
+            if !has_aggregate(metric) {
+                return Some("this metric to have an aggregate");
             }
-            Some(_) => return Ok(()),
-        };
-        Err(format!("supersedes is {name:?}, expected {expected}"))
+            (has_aggregate(other) || other.mode() != Mode::SingleValue)
+                .then_some("a metric with the mode single_value and without an aggregate")
+        })
     }
 
     /// Refuses a new expiry that has passed, because a mistyped date would retire the metric for good.
@@ -162,5 +171,71 @@ impl MetricAnnotations {
             ));
         }
         Ok(())
+    }
+}
+
+/// `find_violation` returns what the `field` expects of the metric that it names, unless that holds.
+fn validate_reference(
+    field: &str,
+    name: &Option<String>,
+    metric: &Metric,
+    metrics: &[Metric],
+    find_violation: impl Fn(&Metric) -> Option<&'static str>,
+) -> Result<(), String> {
+    let Some(name) = name else {
+        return Ok(());
+    };
+    let mut earlier_metrics = metrics.iter().take_while(|&other| other != metric);
+    let expected = match earlier_metrics.find(|other| other.name() == name) {
+        None => Some("a metric that is registered before this one"),
+        Some(other) if other.schedule() != metric.schedule() => {
+            Some("a metric on the same schedule")
+        }
+        Some(other) if [other.mode(), metric.mode()].contains(&Mode::DifferentiallyPrivate) => {
+            Some("neither metric to be differentially_private")
+        }
+        Some(other) => find_violation(other),
+    };
+    expected.map_or(Ok(()), |expected| {
+        Err(format!("{field} is {name:?}, expected {expected}"))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use asterism_protocol::{Aggregate, Attribute};
+
+    use super::*;
+
+    #[test]
+    fn references_keep_measured_periods_apart() {
+        let create_metric = |name| Metric::new(name, 50, vec![Attribute::new("value", 8)]).unwrap();
+        let metrics = [
+            create_metric("event"),
+            create_metric("active")
+                .with_mode(Mode::SingleValue)
+                .unwrap(),
+            create_metric("count")
+                .with_aggregate(Aggregate::Count)
+                .unwrap(),
+            create_metric("sum").with_aggregate(Aggregate::Sum).unwrap(),
+            create_metric("later"),
+        ];
+        for (index, supersedes, population, is_valid) in [
+            (3, Some("count"), Some("active"), true),
+            (3, Some("active"), None, false),
+            (4, Some("count"), None, false),
+            (3, None, Some("event"), false),
+            (3, None, Some("count"), false),
+            (4, None, Some("active"), false),
+        ] {
+            let annotations = MetricAnnotations {
+                supersedes: supersedes.map(Into::into),
+                population: population.map(Into::into),
+                ..MetricAnnotations::default()
+            };
+            let result = annotations.validate_references(&metrics[index], &metrics);
+            assert_eq!(result.is_ok(), is_valid, "{annotations:?}: {result:?}");
+        }
     }
 }

@@ -8,13 +8,14 @@ use std::time::{Duration, UNIX_EPOCH};
 use asterism_cluster_api::{
     Cluster, ClusterView, EpochState, EpochView, MetricRecord, NodeFault, ReadError, Unavailable,
 };
-use asterism_protocol::{Epoch, Metric, Mode};
+use asterism_protocol::{Epoch, Metric, Mode, Schedule};
 use asterism_shard::{MetricCounters, RowPage, ShardCounters, ShardId, ShardQuery, ShardResponse};
 use futures::future::try_join_all;
 use tokio::time::timeout;
 
 use crate::documents::{
-    EpochDocument, EpochList, EpochSummary, Finality, MetricReports, ReportCounts, ShortName,
+    EpochDocument, EpochList, EpochSummary, Finality, MetricReports, Period, ReportCounts,
+    ShortName,
 };
 use crate::error::QueryError;
 
@@ -69,10 +70,26 @@ impl EpochSource {
         let metrics = (0..).zip(&self.view.metrics);
         let metrics =
             metrics.filter(|(_, metric)| metric.schedule() == self.summary.schedule.as_deref());
-        metrics.map(|(metric_index, _)| MetricSource {
-            epoch: self.clone(),
+        metrics.map(|(metric_index, _)| self.open_metric(metric_index))
+    }
+
+    pub fn open_metric(&self, metric_index: u32) -> MetricSource {
+        let mut epoch = self.clone();
+        let has_aggregate =
+            (self.get_metric(metric_index)).is_some_and(|own| own.aggregate().is_some());
+        epoch.summary.measured =
+            find_previous_period(&self.view, self.summary.epoch).filter(|_| has_aggregate);
+        MetricSource {
+            epoch,
             metric_index,
-        })
+        }
+    }
+
+    /// Returns `None` if the epoch before this one has no results.
+    pub fn open_previous(&self) -> Option<Self> {
+        let epoch = Some(self.summary.epoch.saturating_sub(1))
+            .filter(|&epoch| epoch != self.summary.epoch)?;
+        Self::open_in_view(&self.cluster, self.view.clone(), epoch).ok()
     }
 
     pub fn get_metric(&self, metric_index: u32) -> Option<&Metric> {
@@ -370,5 +387,24 @@ fn summarize_epoch(view: &ClusterView, epoch: Epoch, epoch_view: &EpochView) -> 
         start_ms: schedules.start_ms(epoch),
         end_ms: schedules.end_ms(epoch),
         close_ms: schedules.close_ms(epoch),
+        measured: None,
     }
+}
+
+/// Returns the period before that of `epoch`, also if `epoch` is the first of its schedule.
+pub fn find_previous_period(view: &ClusterView, epoch: Epoch) -> Option<Period> {
+    let mut schedule = view.settings.schedules().get(epoch.schedule_id())?;
+    if epoch.index() == 0 {
+        let origin_s = schedule.origin_s.saturating_sub(schedule.length_s);
+        schedule = Schedule {
+            origin_s,
+            ..schedule
+        };
+    }
+    let previous = epoch.saturating_sub(1);
+    Some(Period {
+        period: ShortName::from(&schedule.format_period(previous)).unwrap_or_default(),
+        start_ms: schedule.start_ms(previous),
+        end_ms: schedule.end_ms(previous),
+    })
 }

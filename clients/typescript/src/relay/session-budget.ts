@@ -23,6 +23,11 @@ const MIN_SPARE_DELAY_MS = 750_000;
 /** A visit is not the last while this many of the intervals before it fit in the rest of the epoch. */
 const MAX_REMAINING_INTERVAL_COUNT = 3;
 
+/** Many new clients run only once, and briefly. What they record in this time gets a second session. */
+const FIRST_RUN_MS = 60_000;
+/** That session leaves a few seconds for its requests. */
+const FIRST_RUN_SESSION_MS = 55_000;
+
 /** The windows after that of a session, on the local clock. */
 export interface LaterWindows {
   epoch: number;
@@ -73,6 +78,19 @@ export function observeActivity(
     budget.visitCount += 1;
   }
   budget.visitEndMs = Math.max(budget.visitEndMs, nowMs);
+}
+
+/**
+ * After a measurement in a new client's first minute, moves the next session to the end of that minute.
+ * If no session is spare, the epoch's last window loses its own.
+ */
+export function advanceFirstRunSession(budget: SessionBudget, nowMs: number): void {
+  const { latest, previousVisitCount, visitCount, visitStartMs, sessionCount } = budget;
+  const isNew = previousVisitCount === undefined && visitCount === 1;
+  if (!latest || !isNew || sessionCount > 1 || Math.abs(nowMs - visitStartMs) >= FIRST_RUN_MS)
+    return;
+  latest.dueMs = Math.min(latest.dueMs, visitStartMs + FIRST_RUN_SESSION_MS);
+  latest.earliestMs = Math.min(latest.earliestMs, latest.dueMs);
 }
 
 /** Counts a successful session, and plans the next one. */

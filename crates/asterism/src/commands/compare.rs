@@ -5,7 +5,10 @@ use asterism_query::documents::{Comparison, Interval, Outcome};
 use clap::Args;
 
 use super::DirectoryArgument;
-use super::figures::{MEAN_DEFINITION, format_bounds, format_change, format_mean, format_share};
+use super::figures::{
+    MEAN_DEFINITION, describe_measured_period, format_bounds, format_change, format_mean,
+    format_share,
+};
 use super::selection::RowSelection;
 use crate::operator_client::OperatorClient;
 use crate::terminal::{escape_value, format_table, print_json, print_line};
@@ -76,6 +79,9 @@ fn print_comparison(comparison: &Comparison) -> Result<()> {
         summary.epoch,
         summary.finality()
     );
+    if let Some(measured) = summary.measured {
+        eprintln!("{}", describe_measured_period(measured));
+    }
     for (name, group) in [baseline, treatment].iter().zip(groups) {
         let [clients, reports] = [group.size.clients, group.size.reports].map(format_bounds);
         eprintln!("{name} has {reports} reports of {clients} clients.");

@@ -224,10 +224,11 @@ fn check_schedule(list: &EpochList, epoch: Epoch, schedule: &str) -> Result<()> 
     Ok(())
 }
 
-/// Names an epoch in a table. The number of an epoch of a named schedule says nothing to a reader.
+/// Names an epoch in a table. The number of an epoch of a named schedule says nothing to a reader,
+/// and that of an aggregate's epoch would suggest the wrong period.
 pub fn format_epoch(summary: &EpochSummary) -> String {
-    match summary.schedule {
-        None => summary.epoch.to_string(),
-        Some(_) => summary.period.to_string(),
+    match (summary.schedule, summary.measured) {
+        (None, None) => summary.epoch.to_string(),
+        _ => summary.get_described_period().period.to_string(),
     }
 }

@@ -1,6 +1,6 @@
 //! Formats the figures that the operator API has computed.
 
-use asterism_query::documents::{Absence, ClientBounds, Figures, Interval, Quantile};
+use asterism_query::documents::{Absence, ClientBounds, Figures, Interval, Period, Quantile};
 
 pub const SHARE_DEFINITION: &str = "Share is of the reports with the prefix and filters. Its interval allows for any content of the sealed ones.";
 
@@ -31,6 +31,13 @@ pub fn format_counts(figures: Figures, is_lower_bound: bool) -> [String; 2] {
         Some(bounds) => format_bounds(bounds),
     };
     [clients, format!("{bound_sign}{second}")]
+}
+
+pub fn describe_measured_period(measured: Period) -> String {
+    format!(
+        "They are totals that clients measured in the period {}.",
+        measured.period
+    )
 }
 
 pub fn format_bounds(bounds: ClientBounds) -> String {

@@ -4,7 +4,7 @@ use std::io::{IsTerminal, stderr, stdin};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use asterism_protocol::{Attribute, Metric};
+use asterism_protocol::{Aggregate, Attribute, Metric};
 use asterism_query::documents::MetricList;
 use clap::Subcommand;
 use reqwest::Method;
@@ -121,7 +121,11 @@ fn print_metrics(list: &MetricList) -> Result<()> {
         [
             metric.name().to_owned(),
             metric.threshold().to_string(),
-            metric.mode().as_str().to_owned(),
+            format_list(
+                [metric.mode().as_str()]
+                    .into_iter()
+                    .chain(metric.aggregate().map(Aggregate::as_str)),
+            ),
             metric.report_size_bytes().to_string(),
             format_list(metric.attributes().iter().map(describe_attribute)),
             state,

@@ -1,13 +1,13 @@
 //! `query`: the values below a prefix, by descending client count, or in order if they are numeric.
 
 use anyhow::{Result, ensure};
-use asterism_query::documents::{Absence, Figures, Finality, Statistics, ValuesPage};
+use asterism_query::documents::{Absence, Figures, Finality, ReturnRate, Statistics, ValuesPage};
 use clap::Args;
 
 use super::DirectoryArgument;
 use super::figures::{
-    MEAN_DEFINITION, ROW_SUM_DEFINITION, SHARE_DEFINITION, format_bounds, format_counts,
-    format_mean, format_row_sum, format_share, name_count_columns,
+    MEAN_DEFINITION, ROW_SUM_DEFINITION, SHARE_DEFINITION, describe_measured_period, format_bounds,
+    format_counts, format_mean, format_row_sum, format_share, name_count_columns,
 };
 use super::selection::RowSelection;
 use crate::operator_client::OperatorClient;
@@ -96,6 +96,10 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         rows.iter().filter(|(_, figures)| figures.is_some()).count(),
         page.match_count
     );
+    if let Some(measured) = page.measured {
+        eprintln!("{}", describe_measured_period(measured));
+        eprintln!("{}", describe_return_rate(page.return_rate.as_ref()));
+    }
     if page.absence == Absence::NotCollected {
         eprintln!("The metric was not collected in this epoch.");
         return Ok(());
@@ -154,6 +158,21 @@ fn print_values(page: &ValuesPage, rows: &[(&str, Option<Figures>)], has_bars: b
         [&page.attribute, first, second, "share", row_sum, ""],
         rows,
     ))
+}
+
+fn describe_return_rate(rate: Option<&ReturnRate>) -> String {
+    let Some(rate) = rate else {
+        return "Clients that did not return in this epoch are missing. Their number needs a readable \
+                `population` metric that has the prefix."
+            .into();
+    };
+    format!(
+        "{} clients reported a total, and {} counted {} in that period: a return rate of {}.",
+        format_bounds(rate.returned_clients),
+        rate.population,
+        rate.population_clients,
+        format_share(Some(rate.rate))
+    )
 }
 
 fn has_row_sums(page: &ValuesPage) -> bool {

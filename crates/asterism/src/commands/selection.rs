@@ -2,7 +2,7 @@
 
 use anyhow::{Error, Result};
 use asterism_protocol::Epoch;
-use asterism_query::documents::EpochSelector;
+use asterism_query::documents::{EpochSelector, MetricDocument};
 use clap::Args;
 
 use crate::operator_client::OperatorClient;
@@ -13,6 +13,7 @@ pub struct RowSelection {
     #[arg(long, value_name = "NAME")]
     metric: String,
     /// "current", "last-closed", a period such as 2027-01-10, 2027-W01 or 2027-01, or an epoch number.
+    /// For a metric with an aggregate, a period is the one that was measured.
     #[arg(long, default_value = "current")]
     epoch: EpochSelector,
     /// The value of the first attribute. Repeat the option for each further attribute.
@@ -31,7 +32,16 @@ impl RowSelection {
         resource: &str,
     ) -> Result<(Epoch, String)> {
         let metric = client.find_metric(&self.metric).await?;
-        let epoch = resolve_epoch(client, self.epoch, metric.schedule()).await?;
+        let epoch = match self.epoch {
+            // The period's totals are in the following epoch.
+            EpochSelector::Period(period) if metric.aggregate().is_some() => {
+                client.prefer_confirmed_node().await?;
+                let path = format!("/v1/epochs/{period}/metrics/{}", self.metric);
+                let document: MetricDocument = client.get_json(&path, &[]).await?;
+                document.summary.epoch
+            }
+            selector => resolve_epoch(client, selector, metric.schedule()).await?,
+        };
         Ok((epoch, self.build_path(epoch, resource)))
     }
 
@@ -94,6 +104,7 @@ mod tests {
             },
             is_incomplete: false,
             is_stale: false,
+            measured: None,
             start_ms: 0,
             end_ms: if epoch < current_epoch { 0 } else { u64::MAX },
             close_ms: if epoch < current_epoch { 0 } else { u64::MAX },

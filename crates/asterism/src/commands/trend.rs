@@ -153,6 +153,13 @@ fn append_trend(trend: &mut Trend, other: Trend) -> Result<()> {
     Ok(())
 }
 
+fn name_period_column(trend: &Trend) -> &'static str {
+    match (trend.points.iter()).any(|point| point.summary.measured.is_some()) {
+        true => "measured",
+        false => "epoch",
+    }
+}
+
 fn print_statistics(trend: &Trend) -> Result<()> {
     let rows = trend.points.iter().map(|point| {
         let statistics = point.statistics.clone().unwrap_or_default();
@@ -167,7 +174,7 @@ fn print_statistics(trend: &Trend) -> Result<()> {
         let summary = point.summary;
         [
             format_epoch(&summary),
-            format_time(summary.start_ms),
+            format_time(summary.get_described_period().start_ms),
             summary.finality().to_string(),
             format_mean(statistics.mean),
             p25,
@@ -179,7 +186,16 @@ fn print_statistics(trend: &Trend) -> Result<()> {
         ]
     });
     let header = [
-        "epoch", "start", "counts", "mean", "p25", "p50", "p75", "p90", "p95", "p99",
+        name_period_column(trend),
+        "start",
+        "counts",
+        "mean",
+        "p25",
+        "p50",
+        "p75",
+        "p90",
+        "p95",
+        "p99",
     ];
     print_line(format_table(header, rows))?;
     eprintln!("\n{MEAN_DEFINITION} - marks an unknown figure.");
@@ -197,7 +213,7 @@ fn print_trend(trend: &Trend) -> Result<()> {
             [
                 escape_value(value),
                 format_epoch(&point.summary),
-                format_time(point.summary.start_ms),
+                format_time(point.summary.get_described_period().start_ms),
                 clients,
                 reports,
                 point.summary.finality().to_string(),
@@ -208,7 +224,14 @@ fn print_trend(trend: &Trend) -> Result<()> {
     });
     let [first, second] = name_count_columns(trend.is_sampled);
     let header = [
-        "value", "epoch", "start", first, second, "counts", "share", "change",
+        "value",
+        name_period_column(trend),
+        "start",
+        first,
+        second,
+        "counts",
+        "share",
+        "change",
     ];
     print_line(format_table(header, rows))?;
     eprintln!(

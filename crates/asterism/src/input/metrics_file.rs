@@ -112,6 +112,7 @@ struct MetricTable {
     #[serde(default)]
     integer_attributes: BTreeSet<String>,
     supersedes: Option<String>,
+    population: Option<String>,
 }
 
 impl MetricTable {
@@ -135,6 +136,7 @@ impl MetricTable {
             constant_attributes: self.constant_attributes,
             integer_attributes: self.integer_attributes,
             supersedes: self.supersedes,
+            population: self.population,
         };
         annotations
             .validate_fields(&metric)

@@ -35,7 +35,7 @@ pub fn create_cluster(directory: &Path, options: &ClusterOptions) -> Result<Clus
     }
     for metric in &metrics {
         let (name, entry) = (metric.name(), annotations.get(metric.name()));
-        (entry.map_or(Ok(()), |entry| entry.validate_predecessor(metric, &metrics)))
+        (entry.map_or(Ok(()), |entry| entry.validate_references(metric, &metrics)))
             .map_err(|error| anyhow::anyhow!("metric {name:?}: {error}"))?;
     }
     let mut ports = PortAllocator::new(options.base_port, options.tls)?;

@@ -1,5 +1,7 @@
 //! Metrics with one value per client and epoch, and with differential privacy.
 
+mod aggregation;
+
 use std::fmt::Write;
 use std::sync::Arc;
 

@@ -138,6 +138,9 @@ impl ClientCore {
         if has_budget && !is_redundant {
             let budget = self.state.active.get_session_budget();
             budget.observe_activity(&self.session_schedule, now_ms);
+            if let Some(session_ms) = budget.advance_first_run_session(now_ms) {
+                self.mixing.advance_session(session_ms);
+            }
         }
         self.mixing.observe_measurement(now_ms);
         self.timers.cancel_save_delay();

@@ -20,6 +20,11 @@ const MIN_SPARE_DELAY_MS: u64 = 750_000;
 /// A visit is not the last while this many of the intervals before it fit in the rest of the epoch.
 const MAX_REMAINING_INTERVAL_COUNT: u64 = 3;
 
+/// Many new clients run only once, and briefly. What they record in this time gets a second session.
+const FIRST_RUN_MS: u64 = 60_000;
+/// That session leaves a few seconds for its requests.
+const FIRST_RUN_SESSION_MS: u64 = 55_000;
+
 /// All times are on the local clock. Its errors affect the predictions, but not the count.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct SessionBudget {
@@ -75,6 +80,19 @@ impl SessionBudget {
             self.visit_count = self.visit_count.saturating_add(1);
         }
         self.visit_ms.end = self.visit_ms.end.max(now_ms);
+    }
+
+    /// After a measurement in a new client's first minute, moves the next session to the end of that
+    /// minute and returns its time. If no session is spare, the epoch's last window loses its own.
+    pub fn advance_first_run_session(&mut self, now_ms: u64) -> Option<u64> {
+        let is_new = self.previous_visit_count.is_none() && self.visit_count == 1;
+        let is_first_minute = now_ms.abs_diff(self.visit_ms.start) < FIRST_RUN_MS;
+        (is_new && is_first_minute && self.session_count <= 1).then(|| {
+            let due_ms = self.visit_ms.start.saturating_add(FIRST_RUN_SESSION_MS);
+            let Range { start, end } = self.next_session_ms;
+            self.next_session_ms = start.min(due_ms)..end.min(due_ms);
+            due_ms
+        })
     }
 
     /// Counts a successful session, and returns the time of a running application's next one.

@@ -61,6 +61,23 @@ async fn last_run_of_an_epoch_delivers_most_of_its_measurements_and_none_expires
 }
 
 #[tokio::test(start_paused = true)]
+async fn first_run_of_one_minute_delivers_its_first_55_seconds_on_any_weekday() {
+    for day in 0..7 {
+        let (relays, client) = create_client();
+        sleep((6 + day) * DAY).await;
+        let record_measurements = async {
+            for _ in 0..200 {
+                client.record("m0", &VALUES).unwrap();
+                sleep(Duration::from_millis(274)).await;
+            }
+        };
+        tokio::join!(record_measurements, run_session(&client, 60 * SECOND));
+        assert_eq!(relays.mock.lock().reports.len(), 200, "day={day}");
+        assert_eq!(relays.lock().uploads.len(), 2, "day={day}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn unexpected_run_has_a_session() {
     // After the usual last run, after a first run on Sunday, and after a vacation.
     run_on_days(&[0, 7, 14, 17], DAY / 12).await;
@@ -209,9 +226,9 @@ async fn running_clients_spread_over_a_window_and_a_resumed_one_uploads_at_once(
     let mut slots = BTreeSet::new();
     for _ in 0..40 {
         let (relays, client) = create_client();
-        // On the first day of an epoch, no session is spare.
+        // On the first day of an epoch, no session is spare after a new client's first minute.
         sleep(6 * DAY).await;
-        for duration in [10 * SECOND, 2 * DAY - 10 * SECOND] {
+        for duration in [70 * SECOND, 2 * DAY - 70 * SECOND] {
             client.record("m0", &VALUES).unwrap();
             run_session(&client, duration).await;
         }

@@ -48,7 +48,7 @@ impl Metadata {
         for (name, annotations) in entries {
             let metric = self.find_metric(&name)?;
             (annotations.validate_fields(metric))
-                .and_then(|()| annotations.validate_predecessor(metric, &self.metrics))
+                .and_then(|()| annotations.validate_references(metric, &self.metrics))
                 .map_err(|error| format!("metric {name:?}: {error}"))?;
             let metric_id = metric.id();
             let is_retired = self.retired_metrics.contains_key(&metric_id);

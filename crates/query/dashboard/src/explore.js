@@ -140,7 +140,11 @@ async function loadView(route, loadMetrics, signal) {
   }
   // The menu, the header and the actions describe the displayed table until a new one replaces it.
   const current = displayed?.view.route === route ? displayed : undefined;
-  updateEpochMenu(epochs, current ? String(current.view.epoch.epoch) : epoch);
+  updateEpochMenu(
+    epochs,
+    current ? String(current.view.epoch.epoch) : epoch,
+    metrics.find((metric) => metric.name === name),
+  );
   const view = { ...resolveRoute({ ...route, epoch }, metrics, epochs), route };
   if (!current) requestedView = view;
   if (!displayed) updateHeader(view);
@@ -224,7 +228,7 @@ function displayPage(view, page, newValues, timeMs) {
   displayed = { view, page, trendValues, timeMs };
   requestedView = view;
 
-  updateEpochMenu(view.epochs, String(view.epoch.epoch));
+  updateEpochMenu(view.epochs, String(view.epoch.epoch), view.metric);
   updateHeader(view, page);
   results.classList.remove("no-data");
   results.ariaBusy = "false";

@@ -42,6 +42,17 @@ export function selectRecentEpochs(status, epochs, count) {
  * The number of an epoch of a named schedule says nothing to a reader, so its period replaces it.
  * @param {EpochSummary} summary
  */
-export function formatEpoch({ epoch, schedule, period }) {
-  return schedule ? period : String(epoch);
+export function formatEpoch({ epoch, schedule, period, measured }) {
+  return measured?.period ?? (schedule ? period : String(epoch));
+}
+
+/**
+ * Returns the start and the end of the period before an epoch, which its aggregates describe.
+ * @param {EpochSummary} summary
+ * @returns {[number, number]}
+ */
+export function findMeasuredPeriod({ period, start_ms, end_ms }) {
+  const [start, isMonth] = [new Date(start_ms), /^\d+-\d+$/.test(period)];
+  const startMs = isMonth ? start.setUTCMonth(start.getUTCMonth() - 1) : 2 * start_ms - end_ms;
+  return [startMs, start_ms];
 }

@@ -22,10 +22,11 @@ import {
   formatTime,
 } from "./format.js";
 import { buildValuesLink, splitFilter } from "./route.js";
+import { findMeasuredPeriod } from "./schedules.js";
 import { renderValue } from "./value.js";
 
 /** @import { View } from "./route.js" */
-/** @import { EpochSummary, ValuesPage } from "./types.js" */
+/** @import { EpochSummary, Metric, ValuesPage } from "./types.js" */
 
 const EXPIRY_NOTICE_MS = 30 * 86_400_000;
 const OUTCOMES = /** @type {const} */ ([
@@ -61,8 +62,10 @@ export function updateHeader(view, page) {
     updateContent("metric-heading");
     return updateContent("attribute-path");
   }
+  const [start_ms, end_ms] = findMeasuredPeriod(view.epoch);
   const { badge, note } = describeFinality({
     ...view.epoch,
+    ...(view.metric.aggregate && { start_ms, end_ms }),
     state: (page ?? view.epoch).state,
     is_incomplete: view.epoch.is_incomplete || !!page?.is_incomplete,
     is_stale: (page ?? view.epoch).is_stale,
@@ -86,6 +89,11 @@ export function updateHeader(view, page) {
     "metric-heading",
     renderHeading(view.metric.name, badges, note + retirement),
     !!description && createElement("p", { class: "description", dir: "auto" }, description),
+    !!view.metric.aggregate &&
+      renderNote(
+        `Each client's ${view.metric.aggregate} from ${formatPeriod(start_ms, end_ms)}, reported in the next epoch. `,
+        describeReturnRate(page),
+      ),
     details.length > 0 && renderNote(details.join(" · ")),
   );
   updateContent(
@@ -97,17 +105,15 @@ export function updateHeader(view, page) {
 /**
  * @param {EpochSummary[]} epochs
  * @param {string} requestedEpoch Empty for the latest.
+ * @param {Metric | undefined} metric
  */
-export function updateEpochMenu(epochs, requestedEpoch) {
-  const options = epochs
-    .toReversed()
-    .map(({ epoch, schedule, period, start_ms }) =>
-      createElement(
-        "option",
-        { value: epoch },
-        schedule ? `${schedule} · ${period}` : `Epoch ${epoch} · ${formatTime(start_ms)}`,
-      ),
-    );
+export function updateEpochMenu(epochs, requestedEpoch, metric) {
+  const options = epochs.toReversed().map((summary) => {
+    const { epoch, schedule, period, start_ms } = summary;
+    let label = schedule ? `${schedule} · ${period}` : `Epoch ${epoch} · ${formatTime(start_ms)}`;
+    if (metric?.aggregate) label = `Measured from ${formatTime(findMeasuredPeriod(summary)[0])}`;
+    return createElement("option", { value: epoch }, label);
+  });
   const selected = epochs.findLast(({ epoch }) => !requestedEpoch || `${epoch}` === requestedEpoch);
   if (!selected)
     options.unshift(createElement("option", { value: "", disabled: true }, "Select an epoch"));
@@ -267,6 +273,14 @@ function updateMetricTotals({ metric }, { metric_reports: reports, is_incomplete
     createElement("div", { class: "stacked-bar" }, ...bars),
     createElement("ul", { class: "note" }, ...legend),
   );
+}
+
+/** @param {ValuesPage | undefined} page */
+function describeReturnRate(page) {
+  if (!page?.return_rate) return "Clients that did not return are missing.";
+  const { population, population_clients, rate } = page.return_rate;
+  const share = [...new Set([rate.min, rate.max].map(formatShare))].join(" to ");
+  return `Return rate: ${share} of the ${formatQuantity(population_clients, "client")} of ${population}.`;
 }
 
 /** @param {EpochSummary} epoch */

@@ -142,7 +142,7 @@ function updateTrend() {
     description: `${hasRowSums ? "Row sums" : "Clients"} by epoch`,
     widthPx: getElement("trend").clientWidth,
     columns: points.map((point) => ({
-      label: formatShortTime(point),
+      label: formatShortTime(point.measured ?? point),
       isProvisional: point.state !== "closed" || point.is_lower_bound,
     })),
     series: values.map((_, index) => ({
@@ -222,6 +222,7 @@ function findSelectedIndex(points) {
  */
 function renderEpochStepper(points, selectedIndex) {
   const point = points[selectedIndex];
+  const { start_ms, end_ms } = point.measured ?? point;
   let finality = point.state === "closed" ? "" : ", provisional";
   if (point.is_stale) finality = ", unconfirmed";
   if (point.is_incomplete) finality = ", incomplete";
@@ -243,8 +244,8 @@ function renderEpochStepper(points, selectedIndex) {
     createElement(
       "output",
       {},
-      `Epoch ${formatEpoch(point)}${finality}`,
-      renderNote(formatPeriod(point.start_ms, point.end_ms)),
+      `${point.measured ? "Measured in" : "Epoch"} ${formatEpoch(point)}${finality}`,
+      renderNote(formatPeriod(start_ms, end_ms)),
     ),
     renderButton(1, "Later epoch", "›"),
   );

@@ -2,7 +2,7 @@
 
 /** @typedef {"open" | "grace" | "closing" | "closed"} EpochState */
 /** @typedef {{name: string, buckets?: object, boundaries?: number[]}} Attribute */
-/** @typedef {{name: string, threshold: number, mode?: string, schedule?: string, attributes: Attribute[], lastEpoch?: number, annotations?: Annotations}} Metric */
+/** @typedef {{name: string, threshold: number, mode?: string, schedule?: string, aggregate?: string, attributes: Attribute[], lastEpoch?: number, annotations?: Annotations}} Metric */
 /** @typedef {{clients: number, reports: number}} Counts */
 /** @typedef {{min: number | null, max: number | null}} Interval */
 /** @typedef {{min: number, max: number | null}} ClientBounds */
@@ -29,8 +29,10 @@
  * @property {number} start_ms
  * @property {number} end_ms
  * @property {number} close_ms
+ * @property {Period} [measured]
  */
 
+/** @typedef {{period: string, start_ms: number, end_ms: number}} Period */
 /** @typedef {{origin_s: number, length_s: number, grace_period_s: number}} Schedule */
 /** @typedef {{current_epoch: number, epochs: EpochSummary[]}} EpochList */
 /** @typedef {Record<"accepted" | "duplicate" | "counted" | "sealed" | "invalid", number>} ReportCounts */
@@ -64,6 +66,7 @@
  * @property {Matching} [matching]
  * @property {{attributes: string[], is_contradicted: boolean}} [constancy]
  * @property {boolean} [has_hidden_rows]
+ * @property {{population: string, population_clients: number, rate: Bounds}} [return_rate]
  * @property {string | null} next_cursor
  */
 

@@ -47,7 +47,7 @@ pub enum EpochSelector {
     Current,
     /// The latest closed epoch.
     LastClosed,
-    /// The epoch with this [`EpochSummary::period`].
+    /// The epoch that describes this period: see [`EpochSummary::get_described_period`].
     Period(ShortName),
 }
 
@@ -73,7 +73,7 @@ impl EpochSelector {
                 })
                 .ok_or("the cluster has no schedule with this name"),
             Self::Period(period) => epochs
-                .find(|summary| summary.period == period)
+                .find(|summary| summary.get_described_period().period == period)
                 .map(|summary| summary.epoch)
                 .ok_or("the schedule has no epoch with results in this period"),
             Self::LastClosed => epochs
@@ -128,15 +128,42 @@ pub struct EpochSummary {
     pub end_ms: u64,
     /// Unix time of the end of its grace period.
     pub close_ms: u64,
+    /// Only in the results of a metric with an `aggregate`: the previous period, which they describe.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub measured: Option<Period>,
+}
+
+/// The time of one epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Period {
+    /// Its name, as in [`EpochSummary::period`].
+    #[schemars(with = "String")]
+    pub period: ShortName,
+    /// Unix time of its start.
+    pub start_ms: u64,
+    /// Unix time of its end.
+    pub end_ms: u64,
 }
 
 impl EpochSummary {
     /// Returns the epoch's name in file names: its number, or for a named schedule `daily-2027-01-10`.
+    /// For an aggregate, it is `measured-2027-W01`.
     pub fn format_file_name(&self) -> String {
-        match self.schedule {
-            None => self.epoch.to_string(),
-            Some(schedule) => format!("{schedule}-{}", self.period.replace(':', "")),
+        let period = self.get_described_period().period.replace(':', "");
+        match (self.measured, self.schedule) {
+            (Some(_), _) => format!("measured-{period}"),
+            (None, Some(schedule)) => format!("{schedule}-{period}"),
+            (None, None) => self.epoch.to_string(),
         }
+    }
+
+    /// Returns the period in which clients measured what the epoch has.
+    pub fn get_described_period(&self) -> Period {
+        self.measured.unwrap_or(Period {
+            period: self.period,
+            start_ms: self.start_ms,
+            end_ms: self.end_ms,
+        })
     }
 
     /// Returns the finality of the epoch's counts.

@@ -7,7 +7,7 @@ use asterism_protocol::Estimate;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::{EpochSummary, MetricReports, schemas};
+use super::{EpochSummary, MetricReports, Period, schemas};
 
 /// The counts of a row, or their sum over several rows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -161,6 +161,26 @@ pub struct ValuesPage {
     /// True if hidden rows count as sealed.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_hidden_rows: bool,
+    /// [`EpochSummary::measured`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub measured: Option<Period>,
+    /// Only if the metric has a `population` whose clients are known for this selection.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub return_rate: Option<ReturnRate>,
+}
+
+/// How many clients of the measured period have reported their totals.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+pub struct ReturnRate {
+    /// The metric that counted the clients during the measured period.
+    pub population: String,
+    /// Its clients with the prefix.
+    pub population_clients: u64,
+    /// The clients with the prefix that have reported a total.
+    pub returned_clients: ClientBounds,
+    /// `returned_clients` as a fraction of `population_clients`. It exceeds 1 if more clients were
+    /// offline during the period than after it.
+    pub rate: Interval,
 }
 
 /// The bounds of what a prefix and its filters select, whatever the sealed reports contain.

@@ -113,6 +113,8 @@ pub struct MetricAnnotations {
     integer_attributes: Vec<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     supersedes: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    population: Option<String>,
 }
 
 #[derive(JsonSchema)]

@@ -4,6 +4,7 @@ use super::ExportOptions;
 use super::labels::{Labels, Timestamp};
 use crate::documents::Figures;
 use crate::figures::FigureContext;
+use crate::source::MetricSource;
 
 /// The inclusive start and the exclusive end of a bucket. `None` is unbounded.
 pub type BucketRange = (Option<i64>, Option<i64>);
@@ -35,12 +36,12 @@ pub struct Column {
 
 /// New columns go last, because programs may read CSV by index.
 pub fn list_columns(
-    is_private: bool,
+    source: &MetricSource,
     options: &ExportOptions,
     breakdown: Option<&FigureContext>,
 ) -> Vec<Column> {
     use Cell::*;
-    let has_labels = options.has_label_columns;
+    let (is_private, has_labels) = (source.is_private(), options.has_label_columns);
     let mut columns = Vec::new();
     let mut add = |name, read_cell| columns.push(Column { name, read_cell });
     add("depth", |row, _| Integer(row.depth.into()));
@@ -90,6 +91,15 @@ pub fn list_columns(
         add("bucket_below", |row, _| {
             OptionalFraction(row.bucket_range.1.map(|bound| bound as f64))
         });
+    }
+    if source.metric().aggregate().is_some() {
+        add("measured_period", |_, labels| Text(&labels.measured_period));
+        if has_labels {
+            add("measured_start", |_, labels| {
+                Timestamp(&labels.measured_start)
+            });
+            add("measured_end", |_, labels| Timestamp(&labels.measured_end));
+        }
     }
     columns
 }

@@ -10,6 +10,11 @@ pub struct Labels {
     pub counts: String,
     pub epoch_start: Timestamp,
     pub epoch_end: Timestamp,
+    /// The period that the rows describe. It is that of the epoch, unless the metric has an aggregate.
+    pub measured_period: String,
+    pub measured_start: Timestamp,
+    pub measured_end: Timestamp,
+    has_aggregate: bool,
     /// The accepted reports of the metric. `None` until they are read, and if they are not available.
     pub metric_reports: Option<u64>,
 }
@@ -26,7 +31,12 @@ impl Labels {
             unix_ms,
             rfc_3339: format_time(unix_ms),
         };
+        let measured = summary.get_described_period();
         Self {
+            measured_period: measured.period.to_string(),
+            measured_start: create_timestamp(measured.start_ms),
+            measured_end: create_timestamp(measured.end_ms),
+            has_aggregate: summary.measured.is_some(),
             metric: source.metric().name().to_owned(),
             epoch: summary.epoch.number(),
             counts: summary.finality().to_string(),
@@ -37,12 +47,17 @@ impl Labels {
     }
 
     /// Returns the labels of the headers and of Parquet's metadata, each name after `name_prefix`.
-    pub fn list_entries(&self, name_prefix: &str) -> [(String, String); 3] {
-        [
+    pub fn list_entries(&self, name_prefix: &str) -> Vec<(String, String)> {
+        let measured = self
+            .has_aggregate
+            .then(|| ("measured", self.measured_period.clone()));
+        let entries = [
             ("metric", self.metric.clone()),
             ("epoch", self.epoch.to_string()),
             ("counts", self.counts.clone()),
-        ]
-        .map(|(name, value)| (format!("{name_prefix}{name}"), value))
+        ];
+        (entries.into_iter().chain(measured))
+            .map(|(name, value)| (format!("{name_prefix}{name}"), value))
+            .collect()
     }
 }

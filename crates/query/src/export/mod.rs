@@ -188,7 +188,7 @@ fn write_file(
         .breakdown
         .as_ref()
         .map(|breakdown| &breakdown.context);
-    let columns = list_columns(source.is_private(), options, context);
+    let columns = list_columns(source, options, context);
     let mut attribute_names = name_attribute_columns(source, &columns);
     if let Some(breakdown) = &options.breakdown {
         breakdown.remove_unused_columns(&mut attribute_names);

@@ -57,10 +57,10 @@ impl<'a, W: Write + Send> ParquetEncoder<'a, W> {
         let schema = Type::group_type_builder("row")
             .with_fields(fields.collect::<Result<_, _>>()?)
             .build()?;
-        let metadata =
-            (labels.list_entries("asterism.")).map(|(key, value)| KeyValue::new(key, value));
+        let metadata = (labels.list_entries("asterism.").into_iter())
+            .map(|(key, value)| KeyValue::new(key, value));
         let properties = WriterProperties::builder()
-            .set_key_value_metadata(Some(metadata.into()))
+            .set_key_value_metadata(Some(metadata.collect()))
             .set_compression(Compression::SNAPPY)
             .set_dictionary_page_size_limit(MAX_DICTIONARY_BYTES)
             .build();

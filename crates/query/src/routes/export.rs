@@ -7,7 +7,7 @@ use asterism_protocol::Attribute;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::Version;
-use axum::response::{IntoResponse, Response};
+use axum::response::{AppendHeaders, IntoResponse, Response};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::ServiceState;
@@ -107,7 +107,7 @@ pub async fn get_export(
     let chunks = stream::iter(first_chunk.map(Ok))
         .chain(chunks)
         .inspect_err(|error| tracing::warn!(%error, "aborted an export"));
-    Ok((headers, labels, Body::from_stream(chunks)).into_response())
+    Ok((headers, AppendHeaders(labels), Body::from_stream(chunks)).into_response())
 }
 
 /// Returns, for example, `-old-by-locale-lower-bounds`.

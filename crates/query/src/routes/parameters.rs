@@ -20,8 +20,8 @@ use crate::documents::EpochSelector;
 use crate::error::QueryError;
 use crate::scan::sum_rows;
 use crate::source::{
-    EpochSource, MetricSource, fetch_confirmed_view, fetch_epoch_list, get_ready_view,
-    is_epoch_change_due, list_epochs, mark_stale, may_lack_epoch,
+    EpochSource, MetricSource, fetch_confirmed_view, fetch_epoch_list, find_previous_period,
+    get_ready_view, is_epoch_change_due, list_epochs, mark_stale, may_lack_epoch,
 };
 
 /// Above the 12 MiB that the definitions of the active metrics may have.
@@ -304,7 +304,13 @@ async fn open_epoch(
             (view.current_epoch.get(id), view)
         }
         EpochSelector::Current | EpochSelector::LastClosed | EpochSelector::Period(_) => {
-            let (list, view) = fetch_epoch_list(services.cluster.as_ref()).await?;
+            let (mut list, view) = fetch_epoch_list(services.cluster.as_ref()).await?;
+            let mut metrics = view.metrics.iter();
+            if metrics.any(|own| Some(own.name()) == metric_name && own.aggregate().is_some()) {
+                for summary in &mut list.epochs {
+                    summary.measured = find_previous_period(&view, summary.epoch);
+                }
+            }
             let epoch = (selector.find_epoch(&list, find_schedule(&view).flatten().as_deref()))
                 .map_err(|detail| match list.is_stale {
                     true => {

@@ -98,6 +98,10 @@ pub async fn get_series(
     }
     let mut series = Series::default();
     let summary = source.epoch.summary;
+    if let Some(measured) = summary.measured {
+        let start_s = measured.start_ms / 1000;
+        series.set_gauge(MEASURED_START, labels.clone(), start_s as f64);
+    }
     series.set_gauge(EPOCH, labels, summary.epoch.number().into());
     let (group_labels, selections): (Vec<_>, Vec<_>) = groups.into_iter().unzip();
     let reads = Vec::from_iter(selections.into_iter().map(&read_snapshot));
@@ -142,6 +146,10 @@ fn escape_label(value: &str) -> String {
 type Definition = (&'static str, &'static str);
 
 const EPOCH: Definition = ("epoch", "The epoch of the other series");
+const MEASURED_START: Definition = (
+    "measured_start_seconds",
+    "The Unix time at which the period of an aggregate started",
+);
 const CLIENTS: Definition = ("clients", "Bounds of a value's distinct clients");
 const ESTIMATE: Definition = (
     "estimated_clients",

@@ -72,7 +72,7 @@ pub async fn get_trend(
         match try_join_all(reads).await.map(join_points) {
             Err(QueryError::Read(ReadError::Unavailable { .. })) if allows_unavailable => {
                 Ok(TrendPoint {
-                    summary: epoch.summary,
+                    summary: epoch.open_metric(versions[0].metric_index).epoch.summary,
                     is_unavailable: true,
                     counts: vec![None; names.len()],
                     is_lower_bound: false,
@@ -126,10 +126,7 @@ async fn read_version_point<'a>(
     values: &[String],
     max_age: Duration,
 ) -> Result<VersionPoint<'a>, QueryError> {
-    let source = &MetricSource {
-        epoch: epoch.clone(),
-        metric_index: version.metric_index,
-    };
+    let source = &epoch.open_metric(version.metric_index);
     let freshness = Freshness {
         max_age,
         version: None,

@@ -10,10 +10,10 @@ use super::parameters::{Parameters, build_bad_request, validate_prefix};
 use super::selection::take_selection;
 use super::{ServiceState, Services};
 use crate::TokenScope;
-use crate::documents::{ValueCount, ValuesPage};
+use crate::documents::{ClientBounds, ValueCount, ValuesPage};
 use crate::error::QueryError;
 use crate::histogram::describe_numbers;
-use crate::ranking::{Cursor, Freshness, Search, Selection, Snapshot};
+use crate::ranking::{Cursor, Freshness, Search, Selection, Snapshot, read_return_rate};
 use crate::source::MetricSource;
 
 const DEFAULT_LIMIT: usize = 100;
@@ -145,7 +145,22 @@ fn build_page(request: PageRequest, snapshot: &Snapshot) -> Result<ValuesPage, Q
         .then(|| snapshot.describe_matching(&context));
     let has_metric_clients =
         context.has_overlapping_rows && selection.prefix.is_empty() && matching.is_none();
+    // With one report per client, the sealed ones count too.
+    let returned_clients = match (snapshot.metric_reports)
+        .filter(|_| selection.prefix.is_empty() && !context.has_overlapping_rows)
+    {
+        Some(reports) => ClientBounds {
+            min: reports.accepted,
+            max: Some(reports.accepted),
+        },
+        None => snapshot.bound_clients(&context),
+    };
+    let has_clients = selection.prefix.is_empty() || snapshot.parent.is_some();
+    let return_rate =
+        has_clients.then(|| read_return_rate(&source, &scope, &selection, returned_clients));
     Ok(ValuesPage {
+        measured: source.epoch.summary.measured,
+        return_rate: return_rate.flatten(),
         histogram: describe_numbers(&source, snapshot, &context).map(|(histogram, _)| histogram),
         matching,
         constancy: snapshot.constancy.clone(),

@@ -168,6 +168,11 @@ async fn send_rows(
             "{omitted_count} rows were left out, because the metric's mode is {mode}."
         ))?;
     }
+    if metric.aggregate().is_some() {
+        print_line(
+            "The metric has an aggregate, so the rows count as totals of the previous period.",
+        )?;
+    }
     print_line(format_args!(
         "{} reports of {} were acknowledged in epoch {}.",
         remaining_count - excluded_count,

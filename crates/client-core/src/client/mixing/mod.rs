@@ -87,6 +87,10 @@ impl Mixing {
         self.schedule.observe_measurement(now_ms);
     }
 
+    pub fn advance_session(&mut self, session_ms: u64) {
+        self.schedule.advance_session(session_ms);
+    }
+
     pub fn request_flush(&mut self) {
         self.schedule.request_flush();
         self.set_flushing(true);

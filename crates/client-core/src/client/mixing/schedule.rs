@@ -68,6 +68,11 @@ impl UploadSchedule {
         self.burst_ms.get_or_insert((now_ms, now_ms)).1 = now_ms;
     }
 
+    /// Lets a measurement start a session from `session_ms` on, if not earlier.
+    pub fn advance_session(&mut self, session_ms: u64) {
+        self.earliest_ms = self.earliest_ms.min(session_ms);
+    }
+
     pub fn request_flush(&mut self) {
         self.is_flush_requested = true;
     }
