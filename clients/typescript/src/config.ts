@@ -181,6 +181,11 @@ export function resolveConfig(options: ClientOptions): Config {
     (shortest, other) => (other.maxLengthMs < shortest.maxLengthMs ? other : shortest),
     schedules[0],
   );
+  // A total must be sent in the epoch after its own, which may be shorter than the grace period.
+  const epochFractionsMs = [...metricsById.values()]
+    .filter(({ aggregate }) => aggregate)
+    .map((metric) => findSchedule(schedules, metric).maxLengthMs / GRACE_PERIOD_DIVISOR);
+  const intervalMs = Math.min(graceFractionMs, ...epochFractionsMs);
   const metricsDigest = hashParts(...[...metricsById.keys()].sort().map(hexToBytes));
   return {
     destination: resolveDestination({
@@ -198,7 +203,7 @@ export function resolveConfig(options: ClientOptions): Config {
     schedules,
     usedSchedules,
     sessionSchedule,
-    maxIntervalMs: Math.min(Math.max(graceFractionMs, MIN_INTERVAL_MS), MAX_INTERVAL_MS),
+    maxIntervalMs: Math.min(Math.max(intervalMs, MIN_INTERVAL_MS), MAX_INTERVAL_MS),
     maxSendDelayMs: Math.min(validateInteger("maxSendDelayMs", maxSendDelayMs, 0), graceFractionMs),
     hasSessionBudget: collectorUrls === undefined && options.maxSendDelayMs === undefined,
     budgetKey: `${sessionSchedule.numbering} ${bytesToHex(metricsDigest.subarray(0, 8))}`,

@@ -6,8 +6,10 @@ import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
 import { Client, parseMetrics, type MetricDefinition, type StateStore } from "../src/index.js";
 import { hashParts } from "../src/protocol/encoding.js";
 import { Metric } from "../src/protocol/metric.js";
+import { Schedule } from "../src/protocol/schedule.js";
 import { FileStore } from "../src/stores/file.js";
 import { startCluster } from "./harness/cluster.js";
+import { MockRelays } from "./harness/mock-relays.js";
 import { DAY_MS, METRICS, Mock } from "./harness/mock.js";
 import { createTemporaryDirectory } from "./harness/processes.js";
 
@@ -93,6 +95,21 @@ test("an add that rejects after its write has taken effect can be repeated", asy
     await client.add("searches");
   }
   assert.deepEqual(await listValues(client), ["2"]);
+});
+
+test("a running client sends each total of an epoch that is shorter than the grace period", async () => {
+  const schedule = { lengthS: 30 };
+  const mock = Object.assign(new MockRelays(), {
+    registeredMetrics: metrics,
+    schedule: new Schedule(schedule),
+  });
+  const client = await mock.openClient({ metrics, schedule, maxSendDelayMs: undefined });
+  for (let expectedCount = 1; expectedCount < 4; expectedCount++) {
+    await client.add("searches", [], 7);
+    for (const endMs = mock.trueMs + 60_000; mock.trueMs < endMs;)
+      mock.trueMs += (await client.processPending()).nextDelayMs;
+    assert.equal(mock.reports.length, expectedCount);
+  }
 });
 
 test("a page without the metric neither reports nor loses its total", async () => {

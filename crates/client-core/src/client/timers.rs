@@ -42,8 +42,13 @@ impl Timers {
             Duration::MAX if !config.has_relays() => DEFAULT_MAX_SEND_DELAY,
             delay => delay,
         };
+        // A total must be sent in the epoch after its own, which may be shorter than the grace period.
+        let metrics = (config.metrics.iter()).filter(|metric| metric.aggregate().is_some());
+        let max_interval = (metrics.filter_map(|metric| config.find_schedule(metric).ok()))
+            .map(|own| Duration::from_millis(own.get_min_length_ms()) / GRACE_PERIOD_DIVISOR)
+            .fold(grace_fraction, Duration::min);
         Self {
-            max_interval: grace_fraction.clamp(MIN_INTERVAL, MAX_INTERVAL),
+            max_interval: max_interval.clamp(MIN_INTERVAL, MAX_INTERVAL),
             max_send_delay_ms: max_send_delay.min(grace_fraction).as_millis() as u64,
             collector_resume_ms: 0,
             was_busy: false,

@@ -128,7 +128,8 @@ impl MockRelays {
     }
 
     fn sign_configuration(&self, fault: Option<Fault>) -> Vec<u8> {
-        let (schedule, now_ms) = (EpochSchedule::default(), self.update_time());
+        let now_ms = self.update_time();
+        let schedule = self.mock.lock().schedule;
         let now_ms = self.lock().configuration_ms.unwrap_or(now_ms);
         let is_replayed = matches!(fault, Some(Fault::ReplayedConfiguration));
         let epoch = Epoch::new(schedule.epoch_at(now_ms).number() - u32::from(is_replayed));

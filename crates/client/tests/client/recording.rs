@@ -184,3 +184,19 @@ async fn opt_out_discards_the_recorders_calls_before_and_during_it() {
     recorder.add("searches", &[], 4).unwrap();
     assert_eq!(list_values(&client), [("4".into(), 1)]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn running_client_sends_each_total_of_an_epoch_that_is_shorter_than_the_grace_period() {
+    let (relays, mut config) = (MockRelays::new(), create_relay_config());
+    let metric = Metric::new("searches", 50, vec![Attribute::new("total", 8)]).unwrap();
+    config.metrics = vec![metric.with_aggregate(Aggregate::Count).unwrap()];
+    config.schedule.length_s = 30;
+    relays.mock.lock().schedule = config.schedule;
+    relays.lock().extra_metrics = config.metrics.clone();
+    let client = relays.open_client(config, &MemoryStore::default());
+    for expected_count in 1..4 {
+        client.add("searches", &[], 7).unwrap();
+        timeout(60 * SECOND, client.run()).await.unwrap_err();
+        assert_eq!(relays.mock.lock().reports.len(), expected_count);
+    }
+}
