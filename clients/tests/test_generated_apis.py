@@ -2,6 +2,7 @@
 
 import re
 import tomllib
+from pathlib import Path
 
 import pytest
 
@@ -11,9 +12,14 @@ METRICS_PATH = TESTS_DIRECTORY / "awkward.toml"
 MARKER = "INVALID CALLS"
 
 
-def test_every_name_and_label_stays_text(project: Project) -> None:
+def test_every_name_and_label_stays_text(project: Project, tmp_path: Path) -> None:
     labels = tomllib.loads(METRICS_PATH.read_text())["metric"][2]["attributes"][0]["values"]
-    command = project.build_program(project.typed_path.read_text(), METRICS_PATH, "org.example")
+    # The largest enumeration also makes a definition longer than a string constant of the JVM.
+    many_labels = [f"label-number-{index}" for index in range(4096)]
+    large_metric = f"[[metric]]\nname = 'large'\nattributes = [{{ name = 'page', values = {many_labels} }}]"
+    metrics_path = tmp_path / "metrics.toml"
+    metrics_path.write_text(METRICS_PATH.read_text() + large_metric)
+    command = project.build_program(project.typed_path.read_text(), metrics_path, "org.example")
 
     # The last text is no label, so the fallback replaces it.
     output = project.run_command(*command, *(text.encode().hex() for text in [*labels[:-1], "absent"]))

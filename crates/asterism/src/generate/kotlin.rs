@@ -1,4 +1,4 @@
-//! Kotlin: a method per metric, and an enum class per enumeration.
+//! Kotlin: a method per metric, and a value class per enumeration.
 
 use anyhow::{Result, ensure};
 
@@ -60,26 +60,27 @@ fn format_package(package: &str) -> Result<String> {
 fn format_enumeration(enumeration: &Enumeration) -> String {
     let (type_name, labels) = (&enumeration.type_name, &enumeration.labels);
     let (comment, parser_comment) = (&enumeration.comment, enumeration.describe_parser());
-    let entries = format_each(labels, "", |(identifier, label)| {
-        format!(
-            "    {}({}),\n",
-            identifier.to_upper_snake_case(),
-            quote(label)
-        )
+    let constants = format_each(labels, "", |(identifier, label)| {
+        let (name, label) = (identifier.to_upper_snake_case(), quote(label));
+        format!("        val {name}: {type_name} get() = {type_name}({label})\n")
     });
+    let texts = format_each(labels, ", ", |(_, label)| quote(label));
     let (result_suffix, default) = match enumeration.fallback_index {
-        Some(index) => ("", format!(" ?: {}", labels[index].0.to_upper_snake_case())),
-        None => ("?", String::new()),
+        Some(index) => ("", labels[index].0.to_upper_snake_case()),
+        None => ("?", "null".into()),
     };
+    // An enum class of over about 3,400 entries exceeds the JVM's limit on a method's size.
     format!(
         r#"
 /** {comment} */
-enum class {type_name}(val text: String) {{
-{entries}    ;
-
+@JvmInline
+value class {type_name} private constructor(val text: String) {{
     companion object {{
+{constants}
+        private val texts = setOf({texts})
+
         /** {parser_comment} */
-        fun fromText(text: String): {type_name}{result_suffix} = entries.find {{ it.text == text }}{default}
+        fun fromText(text: String): {type_name}{result_suffix} = if (text in texts) {type_name}(text) else {default}
     }}
 }}
 "#
