@@ -1,13 +1,15 @@
 //! Persistence of the client's state.
 
 use std::collections::BTreeMap;
-use std::fs::{File, TryLockError};
+use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use asterism_storage::{Disk, OsDisk, read_atomic, write_atomic};
 use parking_lot::Mutex;
+use rustix::fs::{FlockOperation, flock};
+use rustix::io::Errno;
 use zeroize::Zeroizing;
 
 use crate::{ClientError, Result};
@@ -78,12 +80,13 @@ impl FileStore {
             disk.sync_directory("".as_ref())?;
         }
         let lock = options.open(directory.join(LOCK_NAME))?;
-        match lock.try_lock() {
+        // On Android, `File::try_lock` always fails as unsupported.
+        match flock(&lock, FlockOperation::NonBlockingLockExclusive) {
             Ok(()) => {}
-            Err(TryLockError::WouldBlock) => {
+            Err(Errno::WOULDBLOCK) => {
                 return Err(io::Error::other("another client is using it"));
             }
-            Err(TryLockError::Error(error)) => return Err(error),
+            Err(error) => return Err(error.into()),
         }
         Ok(Self {
             disk,
@@ -127,7 +130,7 @@ impl FileStore {
 impl Drop for FileStore {
     /// Closing is not enough: a child process shares the lock between its fork and its exec.
     fn drop(&mut self) {
-        _ = self.lock.unlock();
+        _ = flock(&self.lock, FlockOperation::Unlock);
     }
 }
 
