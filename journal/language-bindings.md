@@ -57,6 +57,7 @@ cargo rustc -p asterism-ffi --lib --release --ignore-rust-version --target aarch
 The first attempt showed that the Rust client did not compile there: rustls's platform verifier takes no further roots on Android. Its source also shows a panic without a JNI context, which JNA does not supply.
 The client now reads the system's certificate files.
 
-@LINK@
+`ld.lld -shared --gc-sections` then linked the archive, with the exported functions as roots. The result had only 1.8 MB and imported no `connect`: on Android, `File::try_lock` always fails,
+so the optimizer had removed everything after the store's opening. With `flock` the library has 4.5 MB, and bionic's symbol lists have all its 141 imports. It lacks the NDK's start files, and was not loaded.
 
 CI does not repeat this build, because conda-forge has Android's standard library only for a Rust that is older than the project's.
