@@ -1,5 +1,6 @@
 //! Joins the requests of many clients into one, and cuts the response at the same offsets.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,7 +18,8 @@ use crate::routes::build_unavailable;
 const FULL_JOB_COUNT: usize = 24;
 /// Leaves room for the job that crosses it.
 const FULL_REQUEST_BYTES: usize = MAX_REQUEST_BYTES * 3 / 4;
-/// A request that is not full is sent this long after the previous one, so at once by an idle relay.
+/// A request that is not full is sent this long after the previous one of its epoch, so at once by an
+/// idle relay.
 const MAX_MERGE_INTERVAL: Duration = Duration::from_millis(40);
 /// Clients turn to the replicas themselves after 1 s.
 const EVALUATION_TIMEOUT: Duration = Duration::from_millis(900);
@@ -29,6 +31,14 @@ pub(super) struct Merger {
     /// `capacity_bytes` bounds it.
     queue: mpsc::UnboundedSender<Job>,
     capacity_bytes: Arc<Semaphore>,
+}
+
+/// A request has one epoch, so the jobs of each schedule fill their own requests.
+#[derive(Default)]
+struct EpochQueue {
+    jobs: Vec<Job>,
+    /// `None` before the first request.
+    deadline: Option<Instant>,
 }
 
 /// The request of one client.
@@ -45,17 +55,29 @@ impl Merger {
     pub fn start(replicas: Arc<Replicas>) -> Self {
         let (queue, mut receiver) = mpsc::unbounded_channel();
         tokio::spawn(async move {
-            let (mut jobs, mut deadline) = (Vec::new(), Instant::now());
-            while receiver.recv_many(&mut jobs, usize::MAX).await > 0 {
-                while !is_full(&jobs)
-                    && let Ok(1..) =
-                        timeout_at(deadline, receiver.recv_many(&mut jobs, usize::MAX)).await
-                {
+            let mut queues = BTreeMap::<Epoch, EpochQueue>::new();
+            let mut jobs = Vec::<Job>::new();
+            loop {
+                let waiting_queues = queues.values().filter(|queue| !queue.jobs.is_empty());
+                let deadline = waiting_queues.filter_map(|queue| queue.deadline).min();
+                let arrival = receiver.recv_many(&mut jobs, usize::MAX);
+                let job_count = match deadline {
+                    Some(deadline) => timeout_at(deadline, arrival).await.ok(),
+                    None => Some(arrival.await),
+                };
+                if job_count == Some(0) {
+                    return;
                 }
-                while let Some(batch) = take_batch(&mut jobs) {
-                    tokio::spawn(evaluate_batch(replicas.clone(), batch));
+                for job in jobs.drain(..) {
+                    queues.entry(job.epoch).or_default().jobs.push(job);
                 }
-                deadline = Instant::now() + MAX_MERGE_INTERVAL;
+                let now = Instant::now();
+                for queue in queues.values_mut() {
+                    while let Some(batch) = queue.take_batch(now) {
+                        tokio::spawn(evaluate_batch(replicas.clone(), batch));
+                    }
+                }
+                queues.retain(|_, queue| queue.deadline > Some(now));
             }
         });
         Self {
@@ -79,20 +101,23 @@ impl Merger {
     }
 }
 
-fn is_full(jobs: &[Job]) -> bool {
-    let size_bytes: usize = jobs.iter().map(|job| job.elements.len()).sum();
-    jobs.len() >= FULL_JOB_COUNT || size_bytes >= FULL_REQUEST_BYTES
-}
-
-/// Removes the first job, and the others of its epoch that fit in the same request.
-fn take_batch(jobs: &mut Vec<Job>) -> Option<Vec<Job>> {
-    let (epoch, mut free_bytes) = (jobs.first()?.epoch, MAX_REQUEST_BYTES);
-    let batch = jobs.extract_if(.., |job| {
-        let is_included = job.epoch == epoch && job.elements.len() <= free_bytes;
-        free_bytes -= if is_included { job.elements.len() } else { 0 };
-        is_included
-    });
-    Some(batch.collect())
+impl EpochQueue {
+    /// Removes the first job and the others that fit in the same request, if that is full or due.
+    fn take_batch(&mut self, now: Instant) -> Option<Vec<Job>> {
+        let size_bytes: usize = self.jobs.iter().map(|job| job.elements.len()).sum();
+        let is_full = self.jobs.len() >= FULL_JOB_COUNT || size_bytes >= FULL_REQUEST_BYTES;
+        if self.jobs.is_empty() || !is_full && self.deadline > Some(now) {
+            return None;
+        }
+        self.deadline = Some(now + MAX_MERGE_INTERVAL);
+        let mut free_bytes = MAX_REQUEST_BYTES;
+        let batch = self.jobs.extract_if(.., |job| {
+            let is_included = job.elements.len() <= free_bytes;
+            free_bytes -= if is_included { job.elements.len() } else { 0 };
+            is_included
+        });
+        Some(batch.collect())
+    }
 }
 
 async fn evaluate_batch(replicas: Arc<Replicas>, jobs: Vec<Job>) {

@@ -151,6 +151,24 @@ async fn only_a_request_that_is_not_full_waits_for_further_clients() {
     assert_eq!(counts, expected_counts);
 }
 
+#[tokio::test(start_paused = true)]
+async fn full_request_of_one_epoch_does_not_end_the_wait_of_another() {
+    let replicas = [MockReplica::start(200)];
+    let forwarder = EvaluationForwarder::start(&build_file(&replicas)).unwrap();
+    for (client_id, (epoch, count)) in (1..).zip([(7, 1), (8, 2), (7, 400), (8, 500), (8, 300), (7, 380)]) {
+        assert_eq!(send_elements(&forwarder, client_id, epoch, count).now_or_never(), None);
+        tokio::task::yield_now().await;
+    }
+    let start_time = Instant::now();
+    while replicas[0].requests.lock().len() < 4 {
+        assert!(start_time.elapsed() < Duration::from_secs(60));
+        tokio::task::yield_now().await;
+    }
+    let mut counts = Vec::from_iter(replicas[0].requests.lock().iter().map(|request| request.1));
+    counts.sort();
+    assert_eq!(counts, [1, 2, 780, 800]);
+}
+
 #[tokio::test]
 async fn each_address_has_a_quota_that_only_evaluated_elements_spend() {
     let replicas = [MockReplica::start(200)];
