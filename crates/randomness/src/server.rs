@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use asterism_http::{DEFAULT_MAX_CONNECTIONS, Listener, ServerLimits, WorkerPool, service_fn};
@@ -205,18 +206,16 @@ impl SharedReplica {
     }
 }
 
+/// One blocking task runs all ticks until this future is dropped. The calling task also accepts admin
+/// connections, and a timer with a task per tick would wake three threads each time.
 pub(crate) async fn tick_periodically(replica: &Arc<SharedReplica>) {
-    loop {
-        tokio::time::sleep(TICK_INTERVAL).await;
-        // The calling task also accepts admin connections and polls the peers.
-        let replica = replica.clone();
-        let task = tokio::task::spawn_blocking(move || {
-            replica
-                .iterate_schedules()
-                .for_each(Replica::save_state_if_due)
-        });
-        if let Err(Ok(panic)) = task.await.map_err(JoinError::try_into_panic) {
-            std::panic::resume_unwind(panic);
+    let (replica, (_stop_guard, stop)) = (replica.clone(), mpsc::channel::<()>());
+    let task = tokio::task::spawn_blocking(move || {
+        while stop.recv_timeout(TICK_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+            (replica.iterate_schedules()).for_each(Replica::save_state_if_due);
         }
+    });
+    if let Err(Ok(panic)) = task.await.map_err(JoinError::try_into_panic) {
+        std::panic::resume_unwind(panic);
     }
 }
