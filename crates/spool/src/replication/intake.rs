@@ -19,7 +19,7 @@ const MIN_COMMIT_INTERVAL_MS: i64 = 15;
 const BUSY_COMMIT_INTERVAL_MS: i64 = 25;
 const MAX_COMMIT_INTERVAL_MS: i64 = 50;
 /// A commit costs two fsyncs and a request, which this many uploads should share.
-const COMMIT_UPLOAD_COUNT: i64 = 16;
+const COMMIT_UPLOAD_COUNT: i64 = 20;
 /// Limit on the uploads of a pool that wait for a commit, and so on the size of a write.
 const MAX_QUEUED_BYTES: usize = 8 << 20;
 /// A queue of this age takes no upload, even if those of all relays are as old.
@@ -44,6 +44,8 @@ struct Writer {
     /// Only the last takes commits. The others wait for the end of theirs.
     journals: Vec<Journal>,
     last_commit_ms: Option<i64>,
+    /// The number of uploads that shared the last write.
+    last_upload_count: usize,
 }
 
 #[derive(Default)]
@@ -198,12 +200,14 @@ impl Intake {
 }
 
 impl Writer {
-    /// The interval grows with each waiting upload, so that a single client is not slowed down.
+    /// The interval grows with each waiting upload, so that a single client is not slowed down. Those of
+    /// the last commit count too, or the first upload of a burst would be committed alone.
     fn find_commit_ms(&self) -> Option<i64> {
         let interval_ms = match self.queue.len() as i64 {
             0 => return None,
             COMMIT_UPLOAD_COUNT.. => BUSY_COMMIT_INTERVAL_MS,
-            count => (count * MIN_COMMIT_INTERVAL_MS).min(MAX_COMMIT_INTERVAL_MS),
+            count => (count.max(self.last_upload_count as i64) * MIN_COMMIT_INTERVAL_MS)
+                .min(MAX_COMMIT_INTERVAL_MS),
         };
         Some(
             self.last_commit_ms
@@ -245,6 +249,7 @@ impl Writer {
             size_bytes += upload.batch.len();
             is_first || size_bytes <= free_bytes
         });
+        self.last_upload_count = uploads.len();
         let journal = self
             .journals
             .pop_if(|journal| journal.takes_commits(context));
