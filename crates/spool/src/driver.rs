@@ -16,10 +16,14 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, oneshot};
 use tokio_util::sync::CancellationToken;
 
+use crate::data::free_stale_buffers;
 use crate::{
     Action, Event, Now, PeerError, PreparedUpload, Refusal, SpoolSettings, SpoolState, SpoolStatus,
     UploadFailure,
 };
+
+/// Several times the life of a journal, within which a steady load reuses each of its buffers.
+const BUFFER_EXPIRY_INTERVAL: Duration = Duration::from_secs(30);
 
 /// The network of one relay. Each call ends within a timeout, and returns `None` after any error.
 #[async_trait::async_trait]
@@ -76,6 +80,12 @@ impl Spool {
             shutdown,
         });
         tokio::spawn(driver.clone().run_timer());
+        tokio::spawn(driver.shutdown.clone().run_until_cancelled_owned(async {
+            loop {
+                tokio::time::sleep(BUFFER_EXPIRY_INTERVAL).await;
+                free_stale_buffers();
+            }
+        }));
         Ok(Self(driver))
     }
 

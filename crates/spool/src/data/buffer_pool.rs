@@ -22,7 +22,14 @@ pub struct PooledBuffer {
 /// The unused buffers, by the binary logarithm of their capacity.
 struct BufferPool {
     classes: [Vec<Vec<u8>>; usize::BITS as usize],
+    /// For each class, how many of its first buffers were unused since [`Self::free_stale_memory`].
+    stale_counts: [usize; usize::BITS as usize],
     idle_bytes: usize,
+}
+
+/// Frees the buffers that were unused since the last call, so that a burst does not keep its memory.
+pub(crate) fn free_stale_buffers() {
+    POOL.lock().free_stale_memory();
 }
 
 impl PooledBuffer {
@@ -95,15 +102,25 @@ impl BufferPool {
     const fn new() -> Self {
         Self {
             classes: [const { Vec::new() }; _],
+            stale_counts: [0; _],
             idle_bytes: 0,
         }
     }
 
     fn take_memory(&mut self, min_capacity_bytes: usize) -> Vec<u8> {
         let capacity_bytes = min_capacity_bytes.next_power_of_two();
-        let memory = self.classes[capacity_bytes.ilog2() as usize].pop();
+        let index = capacity_bytes.ilog2() as usize;
+        let memory = self.classes[index].pop();
+        self.stale_counts[index] = self.stale_counts[index].min(self.classes[index].len());
         self.idle_bytes -= memory.as_ref().map_or(0, Vec::capacity);
         memory.unwrap_or_else(|| Vec::with_capacity(capacity_bytes))
+    }
+
+    fn free_stale_memory(&mut self) {
+        for (class, stale_count) in self.classes.iter_mut().zip(&mut self.stale_counts) {
+            (class.drain(..*stale_count)).for_each(|memory| self.idle_bytes -= memory.capacity());
+            *stale_count = class.len();
+        }
     }
 
     fn return_memory(&mut self, memory: Vec<u8>) {
@@ -144,6 +161,18 @@ mod tests {
             assert_eq!(buffer.as_ref(), []);
             buffer.extend_from_slice(&[1; 50_000]);
         }
+    }
+
+    #[test]
+    fn only_memory_that_was_unused_for_a_whole_interval_is_freed() {
+        let mut pool = BufferPool::new();
+        let idle_counts = [5, 2, 2, 0].map(|used_count| {
+            let buffers = Vec::from_iter((0..used_count).map(|_| pool.take_memory(4096)));
+            buffers.into_iter().for_each(|memory| pool.return_memory(memory));
+            pool.free_stale_memory();
+            pool.idle_bytes / 4096
+        });
+        assert_eq!(idle_counts, [5, 2, 2, 0]);
     }
 
     #[test]

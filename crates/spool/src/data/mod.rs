@@ -21,6 +21,7 @@ use bytes::Bytes;
 
 pub(crate) use self::batches::Batches;
 pub use self::buffer_pool::PooledBuffer;
+pub(crate) use self::buffer_pool::free_stale_buffers;
 pub(crate) use self::format::{
     FileDecoder, FileId, FilePrefix, FileRange, Header, Layout, Pool, ReadError,
 };

@@ -49,6 +49,20 @@ fn upload_that_is_sent_again_gets_its_receipt_and_is_dropped() {
 }
 
 #[test]
+fn first_upload_after_a_pause_waits_for_others_only_on_a_busy_relay() {
+    for (previous_count, is_confirmed) in [(1, true), (10, false)] {
+        let mut world = World::start();
+        world.send_uploads(0, 0..1);
+        world.send_uploads(0, 1..1 + previous_count);
+        world.run_for(15);
+        world.submit_upload(0, 100, EPOCH, false);
+        world.run_for(12);
+        assert_eq!(world.answers.contains_key(&100), is_confirmed);
+        assert_eq!(world.await_answer(100), Ok(()));
+    }
+}
+
+#[test]
 fn receipt_survives_restarts_for_two_days_and_is_then_erased() {
     let mut world = World::start();
     world.send_uploads(0, 0..1);
