@@ -55,7 +55,9 @@ fn steps_that_end_in_any_order_release_only_what_is_committed() {
         let mut world = create_backlog(seed, 1000, 16 << 10);
         (world.commit_ms, world.refusal_probability) = (10..900, 0.1);
         world.is_cluster_up = true;
-        world.run_for(2000 + 300 * seed);
+        // After an outage, each refusal of the first batch delays the next attempt by 2 s.
+        world.wait_until(10_000, |world| !world.deliveries.is_empty());
+        world.run_for(1600 + 300 * seed);
         assert!((1..1000 * ENVELOPES_PER_UPLOAD).contains(&world.deliveries.len()));
         match seed % 3 {
             0 => world.kill_relay(0),
