@@ -155,8 +155,13 @@ async fn only_a_request_that_is_not_full_waits_for_further_clients() {
 async fn full_request_of_one_epoch_does_not_end_the_wait_of_another() {
     let replicas = [MockReplica::start(200)];
     let forwarder = EvaluationForwarder::start(&build_file(&replicas)).unwrap();
-    for (client_id, (epoch, count)) in (1..).zip([(7, 1), (8, 2), (7, 400), (8, 500), (8, 300), (7, 380)]) {
-        assert_eq!(send_elements(&forwarder, client_id, epoch, count).now_or_never(), None);
+    for (client_id, (epoch, count)) in
+        (1..).zip([(7, 1), (8, 2), (7, 400), (8, 500), (8, 300), (7, 380)])
+    {
+        assert_eq!(
+            send_elements(&forwarder, client_id, epoch, count).now_or_never(),
+            None
+        );
         tokio::task::yield_now().await;
     }
     let start_time = Instant::now();

@@ -168,7 +168,9 @@ mod tests {
         let mut pool = BufferPool::new();
         let idle_counts = [5, 2, 2, 0].map(|used_count| {
             let buffers = Vec::from_iter((0..used_count).map(|_| pool.take_memory(4096)));
-            buffers.into_iter().for_each(|memory| pool.return_memory(memory));
+            buffers
+                .into_iter()
+                .for_each(|memory| pool.return_memory(memory));
             pool.free_stale_memory();
             pool.idle_bytes / 4096
         });
