@@ -3,6 +3,8 @@
 //! These buffers vary in size and move between threads. The allocator would keep memory for each size
 //! in each thread, which triples a relay's memory and its page faults.
 
+use std::collections::BTreeMap;
+
 use asterism_storage::DIRECT_IO_ALIGNMENT_BYTES;
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -19,12 +21,18 @@ pub struct PooledBuffer {
     start_index: usize,
 }
 
-/// The unused buffers, by the binary logarithm of their capacity.
+/// The unused buffers.
 struct BufferPool {
-    classes: [Vec<Vec<u8>>; usize::BITS as usize],
-    /// For each class, how many of its first buffers were unused since [`Self::free_stale_memory`].
-    stale_counts: [usize; usize::BITS as usize],
+    /// By capacity.
+    classes: BTreeMap<usize, SizeClass>,
     idle_bytes: usize,
+}
+
+#[derive(Default)]
+struct SizeClass {
+    buffers: Vec<Vec<u8>>,
+    /// How many of the first `buffers` were unused since [`BufferPool::free_stale_memory`].
+    stale_count: usize,
 }
 
 /// Frees the buffers that were unused since the last call, so that a burst does not keep its memory.
@@ -101,35 +109,37 @@ impl Drop for PooledBuffer {
 impl BufferPool {
     const fn new() -> Self {
         Self {
-            classes: [const { Vec::new() }; _],
-            stale_counts: [0; _],
+            classes: BTreeMap::new(),
             idle_bytes: 0,
         }
     }
 
+    /// There are four classes per power of two. With one, a segment of just over 8 MiB would count as 16.
     fn take_memory(&mut self, min_capacity_bytes: usize) -> Vec<u8> {
-        let capacity_bytes = min_capacity_bytes.next_power_of_two();
-        let index = capacity_bytes.ilog2() as usize;
-        let memory = self.classes[index].pop();
-        self.stale_counts[index] = self.stale_counts[index].min(self.classes[index].len());
+        let capacity_bytes = min_capacity_bytes.next_multiple_of(min_capacity_bytes.next_power_of_two() / 8);
+        let mut classes = self.classes.range_mut(capacity_bytes..2 * capacity_bytes);
+        let memory = classes.find_map(|(_, class)| {
+            let memory = class.buffers.pop()?;
+            class.stale_count = class.stale_count.min(class.buffers.len());
+            Some(memory)
+        });
         self.idle_bytes -= memory.as_ref().map_or(0, Vec::capacity);
         memory.unwrap_or_else(|| Vec::with_capacity(capacity_bytes))
     }
 
     fn free_stale_memory(&mut self) {
-        for (class, stale_count) in self.classes.iter_mut().zip(&mut self.stale_counts) {
-            (class.drain(..*stale_count)).for_each(|memory| self.idle_bytes -= memory.capacity());
-            *stale_count = class.len();
-        }
+        self.classes.retain(|capacity_bytes, class| {
+            self.idle_bytes -= capacity_bytes * class.buffers.drain(..class.stale_count).len();
+            class.stale_count = class.buffers.len();
+            class.stale_count > 0
+        });
     }
 
     fn return_memory(&mut self, memory: Vec<u8>) {
-        // Keeping the old buffers instead could leave no room for the sizes that are now in use.
-        if self.idle_bytes + memory.capacity() > MAX_IDLE_BYTES {
-            *self = Self::new();
+        if self.idle_bytes + memory.capacity() <= MAX_IDLE_BYTES {
+            self.idle_bytes += memory.capacity();
+            (self.classes.entry(memory.capacity()).or_default().buffers).push(memory);
         }
-        self.idle_bytes += memory.capacity();
-        self.classes[memory.capacity().ilog2() as usize].push(memory);
     }
 }
 
@@ -183,14 +193,14 @@ mod tests {
         let memory = pool.take_memory(600_000);
         let address = memory.as_ptr();
         pool.return_memory(memory);
-        let memory = pool.take_memory(1 << 20);
+        let memory = pool.take_memory(400_000);
         assert_eq!(memory.as_ptr(), address);
         for _ in 0..300 {
             pool.return_memory(Vec::with_capacity(1 << 20));
             assert!(
                 pool.classes
-                    .iter()
-                    .flatten()
+                    .values()
+                    .flat_map(|class| &class.buffers)
                     .map(Vec::capacity)
                     .sum::<usize>()
                     <= MAX_IDLE_BYTES
