@@ -7,13 +7,25 @@ use rustls::ServerConnection;
 
 use super::batch_sender::send_before_close;
 
+/// The size to which rustls shrinks an empty input buffer.
+const MIN_INPUT_BUFFER_BYTES: usize = 4096;
+
+/// An empty slice would mean the end of the input.
+struct BlockedReader;
+
+impl Read for BlockedReader {
+    fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+        Err(ErrorKind::WouldBlock.into())
+    }
+}
+
 /// Processes all of `input`. Returns the size of the plaintext, for which `buffer` must have space.
 pub(super) fn decrypt_input(
     session: &mut ServerConnection,
     mut input: &[u8],
     buffer: &mut [u8],
 ) -> io::Result<usize> {
-    let mut size_bytes = 0;
+    let (mut size_bytes, is_large) = (0, input.len() > MIN_INPUT_BUFFER_BYTES);
     loop {
         let state = (session.process_new_packets()).map_err(|_| ErrorKind::InvalidData)?;
         let end = size_bytes + state.plaintext_bytes_to_read();
@@ -22,6 +34,10 @@ pub(super) fn decrypt_input(
         size_bytes = end;
         // Input after `close_notify` is ignored (RFC 8446, section 6.1).
         if input.is_empty() || state.peer_has_closed() {
+            if is_large {
+                // rustls shrinks its buffer only before a read, and an upload may wait for seconds.
+                _ = session.read_tls(&mut BlockedReader);
+            }
             return Ok(size_bytes);
         }
         session.read_tls(&mut input)?;
