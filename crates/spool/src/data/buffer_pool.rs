@@ -116,7 +116,8 @@ impl BufferPool {
 
     /// There are four classes per power of two. With one, a segment of just over 8 MiB would count as 16.
     fn take_memory(&mut self, min_capacity_bytes: usize) -> Vec<u8> {
-        let capacity_bytes = min_capacity_bytes.next_multiple_of(min_capacity_bytes.next_power_of_two() / 8);
+        let capacity_bytes =
+            min_capacity_bytes.next_multiple_of(min_capacity_bytes.next_power_of_two() / 8);
         let mut classes = self.classes.range_mut(capacity_bytes..2 * capacity_bytes);
         let memory = classes.find_map(|(_, class)| {
             let memory = class.buffers.pop()?;
