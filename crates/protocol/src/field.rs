@@ -25,6 +25,17 @@ impl FieldElement {
         Self(reduce_once(integer, MODULUS))
     }
 
+    /// Returns `integer mod p`.
+    #[inline]
+    pub(crate) fn from_signed(integer: i128) -> Self {
+        subtract_offset_if(integer < 0, integer.cast_unsigned())
+    }
+
+    /// Returns the integer if it is below `2^63`.
+    pub(crate) fn to_small_integer(self) -> Option<i64> {
+        self.0.try_into().ok()
+    }
+
     pub(crate) fn to_bytes(self) -> [u8; 16] {
         self.0.to_be_bytes()
     }

@@ -90,17 +90,16 @@ pub(super) fn decode_reed_solomon(
 /// Returns each share's term of moment 0.
 fn compute_terms(shares: &[Share]) -> Zeroizing<Vec<FieldElement>> {
     // The Lagrange weight of share k at zero is product(x) / (x_k * product(x_l - x_k, l != k)).
-    // With l in the outer loop, consecutive multiplications are independent.
     let xs: Vec<_> = shares.iter().map(Share::x).collect();
+    let numerator = xs.iter().fold(FieldElement::ONE, |product, &x| product * x);
     let mut denominators = xs.clone();
-    let mut numerator = FieldElement::ONE;
-    for (outer_index, &outer_x) in xs.iter().enumerate() {
-        numerator *= outer_x;
-        let own_denominator = denominators[outer_index];
-        for (denominator, &x) in denominators.iter_mut().zip(&xs) {
-            *denominator *= outer_x - x;
-        }
-        denominators[outer_index] = own_denominator;
+    match xs
+        .iter()
+        .map(|x| x.to_small_integer())
+        .collect::<Option<Vec<_>>>()
+    {
+        Some(integers) => multiply_small_differences(&integers, &mut denominators),
+        None => multiply_differences(&xs, &mut denominators),
     }
     invert_all(&mut denominators);
     let terms = shares
@@ -108,6 +107,32 @@ fn compute_terms(shares: &[Share]) -> Zeroizing<Vec<FieldElement>> {
         .zip(denominators)
         .map(|(share, inverse)| share.y() * numerator * inverse);
     Zeroizing::new(terms.collect())
+}
+
+/// Multiplies each `products[k]` by `xs[l] - xs[k]`, for every other index `l`.
+fn multiply_differences(xs: &[FieldElement], products: &mut [FieldElement]) {
+    // With l in the outer loop, consecutive multiplications are independent.
+    for (outer_index, &outer_x) in xs.iter().enumerate() {
+        let own_product = products[outer_index];
+        for (product, &x) in products.iter_mut().zip(xs) {
+            *product *= outer_x - x;
+        }
+        products[outer_index] = own_product;
+    }
+}
+
+/// Like [`multiply_differences`], for the short and distinct `x` of the compact layout. Two
+/// differences share a multiplication in the field, because their product fits in an element.
+fn multiply_small_differences(xs: &[i64], products: &mut [FieldElement]) {
+    for pair in xs.chunks(2) {
+        for (product, &x) in products.iter_mut().zip(xs) {
+            let [first, second] = [0, 1].map(|index| match pair.get(index) {
+                Some(&outer_x) if outer_x != x => outer_x - x,
+                _ => 1,
+            });
+            *product *= FieldElement::from_signed(i128::from(first) * i128::from(second));
+        }
+    }
 }
 
 /// Returns moments `0..=shares.len() - threshold`, given the `terms` of moment 0.
@@ -184,6 +209,25 @@ mod tests {
     use rand::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn small_differences_have_the_same_products() {
+        let mut rng = StdRng::seed_from_u64(1);
+        for count in 1..60 {
+            let random_xs =
+                (0..count).map(|_| rng.random_range(2..i64::MAX) >> rng.random_range(0..16));
+            let integers = Vec::from_iter(random_xs.chain([1, i64::MAX]));
+            let xs = Vec::from_iter(
+                integers
+                    .iter()
+                    .map(|&x| FieldElement::from_integer(x as u128)),
+            );
+            let (mut actual, mut expected) = (xs.clone(), xs.clone());
+            multiply_small_differences(&integers, &mut actual);
+            multiply_differences(&xs, &mut expected);
+            assert!(actual == expected, "count={count}");
+        }
+    }
 
     /// A locator that is too long would postpone a decoding that can succeed.
     #[test]
