@@ -3,6 +3,8 @@
 //! A batch has one verdict. A status for each envelope would tell the relay, which knows who sent
 //! it, whether it is padding or which metric it holds.
 
+use std::time::Duration;
+
 use asterism_cluster_api::{BATCH_REVISION_TIMEOUT, Cause, CauseCode, Refusal};
 use asterism_envelope::{BatchQuery, DeliveryResult, RelaySync, TIME_HEADER, VERDICT_HEADER};
 use asterism_http::{
@@ -22,6 +24,10 @@ use crate::ingest::opening::Opening;
 use crate::rejection::Rejection;
 use crate::server::envelopes::EnvelopeOpener;
 use crate::server::senders::Sender;
+
+/// Nodes that wake once per tick add up to 50 ms to each of the six steps of a revision's read, and a
+/// batch may wait for the read before its own.
+const MAX_BATCHING_DELAY: Duration = Duration::from_millis(600);
 
 const UPGRADE_STEP: &str =
     "a relay of release 0.3.0 or earlier must be upgraded, with its data directory";
@@ -147,7 +153,8 @@ impl Collector {
         if !query.accepts_provisional {
             return revision.await.map(Some);
         }
-        let revision = tokio::time::timeout(BATCH_REVISION_TIMEOUT, revision).await;
+        let revision =
+            tokio::time::timeout(BATCH_REVISION_TIMEOUT + MAX_BATCHING_DELAY, revision).await;
         Ok(revision.ok().and_then(Result::ok))
     }
 
