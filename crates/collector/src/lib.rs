@@ -52,7 +52,7 @@ use crate::public_keys::RandomnessPoller;
 use crate::server::dispatch::Dispatcher;
 use crate::server::gateway::Gateway;
 use crate::server::senders::Senders;
-use crate::server::signer::Signer;
+use crate::server::signer::SignerFile;
 pub use crate::server::signer::read_verification_key;
 
 /// Binds the listener and serves until `shutdown` is cancelled.
@@ -70,7 +70,10 @@ pub fn start_collector(
         .as_deref()
         .map(Gateway::load)
         .transpose()?;
-    let signer = Signer::watch_keys(&config.signing_key_path)?;
+    let signer_file = Arc::new(SignerFile::new(config.signing_key_path.clone()));
+    if config.signing_key_path.exists() {
+        signer_file.load_signer()?;
+    }
     // `admission` leaves this quarter free of large bodies.
     let buffer_memory_bytes = (config.request_memory_mib << 20) / 4;
     let limits = ServerLimits::for_clients(config.max_connections, buffer_memory_bytes);
@@ -114,7 +117,7 @@ pub fn start_collector(
         catalog,
         gateway,
         senders,
-        signer,
+        signer_file,
     });
     let dispatcher = Dispatcher::start(collector, pool.workers.clone(), limits, &shutdown)
         .map_err(CollectorError::Thread)?;
@@ -234,5 +237,5 @@ struct Collector {
     catalog: Arc<SharedCatalog>,
     gateway: Option<Gateway>,
     senders: Senders,
-    signer: Signer,
+    signer_file: Arc<SignerFile>,
 }

@@ -95,18 +95,22 @@ impl Collector {
             return Ok(self.reject_request("relay_sync", &problem));
         }
         self.check_ready()?;
-        let verification_keys = self.signer.list_verification_keys();
+        let file = self.signer_file.clone();
+        let result = self
+            .context
+            .runtime
+            .spawn_blocking(move || file.load_signer())
+            .await;
+        let signer = result.ok().and_then(Result::ok);
         if sender == Sender::Relay {
             // The relays' cached documents hide the failure until the end of the next epoch.
             let message = "A collector cannot load the file of collector.signing_key_path";
-            let cause = (verification_keys.is_empty())
-                .then(|| Cause::new(CauseCode::SigningKeyUnusable, message));
+            let cause =
+                (signer.is_none()).then(|| Cause::new(CauseCode::SigningKeyUnusable, message));
             (self.context.cluster).report_causes("signing_key", Vec::from_iter(cause));
         }
-        if verification_keys.is_empty() {
-            return Err(Rejection::NoSigningKey);
-        }
-        (self.context.cluster).report_verification_keys(verification_keys);
+        let signer = signer.ok_or(Rejection::NoSigningKey)?;
+        (self.context.cluster).report_verification_keys(signer.list_verification_keys());
         let time = self.context.cluster.fetch_time().await;
         let time = time.ok_or(Refusal::NotReady)?;
         let configuration = self
@@ -114,8 +118,7 @@ impl Collector {
             .get_snapshot()
             .view()
             .build_configuration(time, epoch, max_slot)?;
-        let document = self.signer.sign_configuration(configuration);
-        let mut response = build_response(OCTET_STREAM, document.ok_or(Rejection::NoSigningKey)?);
+        let mut response = build_response(OCTET_STREAM, signer.sign_configuration(configuration));
         response
             .headers_mut()
             .insert(TIME_HEADER, time.wall_ms.into());

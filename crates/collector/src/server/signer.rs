@@ -1,100 +1,97 @@
 //! Signs the configuration with the keys of `collector.signing_key_path`.
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use asterism_credentials::watch_files;
 use asterism_envelope::{EpochConfiguration, MAX_SIGNATURE_COUNT, SigningKey, VerificationKey};
 use asterism_protocol::Epoch;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::watch;
 
 use crate::CollectorError;
-use crate::key_file::read_seed_file;
+use crate::key_file::{KeyEntry, read_seed_file};
 
 /// The current and the next epoch of each schedule.
 const MAX_DOCUMENT_COUNT: usize = 16;
 
-pub(crate) struct Signer {
-    /// Empty while the file is missing or unusable.
-    keys: watch::Receiver<Vec<SigningKey>>,
-    /// Each relay requests the same documents once per second.
-    documents: Mutex<BTreeMap<Epoch, SignedDocument>>,
+/// The key file, and the signer of its last content.
+pub(crate) struct SignerFile {
+    path: PathBuf,
+    last_signer: Mutex<Option<Arc<Signer>>>,
 }
 
-struct SignedDocument {
-    configuration: EpochConfiguration,
-    verification_keys: Vec<VerificationKey>,
-    bytes: Bytes,
+pub(crate) struct Signer {
+    entries: Vec<KeyEntry>,
+    keys: Vec<SigningKey>,
+    /// Each relay requests the same documents once per second.
+    documents: Mutex<BTreeMap<Epoch, (EpochConfiguration, Bytes)>>,
+}
+
+impl SignerFile {
+    pub fn new(path: PathBuf) -> Self {
+        Self {
+            path,
+            last_signer: Mutex::default(),
+        }
+    }
+
+    /// Reads the file, which blocks, so that a rotation takes effect at once.
+    pub fn load_signer(&self) -> Result<Arc<Signer>, CollectorError> {
+        let entries = read_entries(&self.path)?;
+        let mut last_signer = self.last_signer.lock();
+        let seeds = entries.iter().map(|entry| &entry.seed);
+        last_signer.take_if(|signer| !seeds.eq(signer.entries.iter().map(|entry| &entry.seed)));
+        let create_signer = || {
+            Arc::new(Signer {
+                keys: Vec::from_iter(
+                    entries
+                        .iter()
+                        .map(|entry| SigningKey::from_seed(&entry.seed)),
+                ),
+                entries,
+                documents: Mutex::default(),
+            })
+        };
+        Ok(last_signer.get_or_insert_with(create_signer).clone())
+    }
 }
 
 impl Signer {
-    /// Follows the file at `path`, so that a rotation needs no restart.
-    pub fn watch_keys(path: &Path) -> Result<Self, CollectorError> {
-        let path = path.to_owned();
-        let keys = watch_files(vec![path.clone()], move || match path.exists() {
-            true => load_signing_keys(&path),
-            false => Ok(Vec::new()),
-        })?;
-        Ok(Self {
-            keys,
-            documents: Mutex::default(),
-        })
-    }
-
     pub fn list_verification_keys(&self) -> Vec<VerificationKey> {
-        list_verification_keys(&self.keys.borrow())
+        Vec::from_iter(self.keys.iter().map(SigningKey::to_verification_key))
     }
 
-    /// Returns `None` without a key.
-    pub fn sign_configuration(&self, configuration: EpochConfiguration) -> Option<Bytes> {
-        let (keys, mut documents) = (self.keys.borrow(), self.documents.lock());
-        keys.first()?;
-        let verification_keys = list_verification_keys(&keys);
-        if let Some(document) = documents.get(&configuration.epoch)
-            && document.configuration == configuration
-            && document.verification_keys == verification_keys
+    pub fn sign_configuration(&self, configuration: EpochConfiguration) -> Bytes {
+        let mut documents = self.documents.lock();
+        if let Some((signed, document)) = documents.get(&configuration.epoch)
+            && *signed == configuration
         {
-            return Some(document.bytes.clone());
+            return document.clone();
         }
         if documents.len() > MAX_DOCUMENT_COUNT {
             documents.clear();
         }
-        let bytes = Bytes::from(configuration.sign(&keys));
-        let document = SignedDocument {
-            configuration,
-            verification_keys,
-            bytes: bytes.clone(),
-        };
-        documents.insert(document.configuration.epoch, document);
-        Some(bytes)
+        let document = Bytes::from(configuration.sign(&self.keys));
+        documents.insert(configuration.epoch, (configuration, document.clone()));
+        document
     }
 }
 
-fn list_verification_keys(keys: &[SigningKey]) -> Vec<VerificationKey> {
-    keys.iter().map(SigningKey::to_verification_key).collect()
-}
-
-/// Returns the keys that sign the configuration.
-fn load_signing_keys(path: &Path) -> Result<Vec<SigningKey>, CollectorError> {
-    let seeds = read_seed_file(path).and_then(|seeds| match seeds.len() {
+fn read_entries(path: &Path) -> Result<Vec<KeyEntry>, CollectorError> {
+    let entries = read_seed_file(path).and_then(|entries| match entries.len() {
         count if count > MAX_SIGNATURE_COUNT => Err(format!(
             "it has {count} keys, expected at most {MAX_SIGNATURE_COUNT}"
         )),
-        _ => Ok(seeds),
+        _ => Ok(entries),
     });
-    let seeds = seeds.map_err(|reason| CollectorError::SigningKey {
+    entries.map_err(|reason| CollectorError::SigningKey {
         path: path.to_owned(),
         reason,
-    })?;
-    Ok(seeds
-        .iter()
-        .map(|entry| SigningKey::from_seed(&entry.seed))
-        .collect())
+    })
 }
 
 /// Returns the public key of the first key in a file for [`signing_key_path`](crate::CollectorConfig).
 pub fn read_verification_key(path: &Path) -> Result<VerificationKey, CollectorError> {
-    Ok(load_signing_keys(path)?[0].to_verification_key())
+    Ok(SigningKey::from_seed(&read_entries(path)?[0].seed).to_verification_key())
 }
