@@ -46,6 +46,9 @@ It now counts the running job, and waits up to 5 s for the space of a checkpoint
 The counts and the hash index spill that way, beyond 2 MiB each. The key order and the list of first-layer rows stay in memory, at 4 bytes per row each: a merge step moves the whole order.
 Nothing is spilled to a short disk, because the close may need the space.
 
+With everything resident, three verified pairs of 300,000 direct `girasol` reports gave 55,046, 47,393 and 49,261 reports per CPU-second without this change, and 50,761, 51,282 and 55,556 with it.
+Those were development builds on tmpfs, whose noise is about 8%. The cost of a spilled row was not measured.
+
 ## The fractions of a drain
 
 The goal was one rule in their place. Two attempts let a drain use a part of "the free space plus its own writes", which other programs lower and its own writes do not.
