@@ -30,4 +30,4 @@ The TypeScript store is JSON with hexadecimal bytes, and its first start account
 
 **Tests.** `clients/scenarios/recording.json`, `recording.rs` and `recording.test.ts`.
 
-**Open.** A redundant value still starts a session if one is due. `record` still blocks on the disk for other values, and the TypeScript cryptography still runs on the calling thread.
+**Open.** A redundant value still starts a session if one is due.

@@ -77,3 +77,11 @@ What regular runs gain, runs of varied duration lose. About 8 of the 17 points a
 
 At first the count only selected the next session's time. A clock that was set back voided that time, and a slot frozen at 167 put the next epoch an hour away, again and again:
 12 runs had 12 uploads. A session now compares the count with the signed epoch before it evaluates. The request for the configuration remains, because only it can show a new epoch.
+
+## A new client's first minute
+
+Many installations run once. On a Monday no session is spare, so such a run delivered only its first seconds. A session at each pause would deliver everything, but takes the sessions of a daily user's last days.
+Further uploads on the first connection would stay within the letter of the limit, and show the relay when the client records.
+
+One session can be borrowed without harm, because the last two windows are on the same day. So a measurement in a new client's first minute moves its second session to 55 s. The rule needs no new stored field.
+With 200 measurements spread over those 55 s, all arrive on each weekday, in two uploads. A run that ends earlier, and the last 5 s, still need `flush`. The model above does not have this rule.
