@@ -1,15 +1,15 @@
 // swift-tools-version:5.9
-// The script `build` creates the directory `dist`.
+// The script `build` copies this file into the package that it builds.
 
 import PackageDescription
 
 #if os(macOS)
-  let library = Target.binaryTarget(name: "AsterismFFI", path: "dist/AsterismFFI.xcframework")
+  let library = Target.binaryTarget(name: "AsterismFFI", path: "AsterismFFI.xcframework")
   let linkerSettings: [LinkerSetting] = [.linkedFramework("Security")]
 #else
-  let library = Target.systemLibrary(name: "AsterismFFI", path: "dist/AsterismFFI")
+  let library = Target.systemLibrary(name: "AsterismFFI", path: "Headers")
   let linkerSettings: [LinkerSetting] = [
-    .unsafeFlags(["-L", Context.packageDirectory + "/dist"]), .linkedLibrary("asterism_ffi"),
+    .unsafeFlags(["-L", Context.packageDirectory]), .linkedLibrary("asterism_ffi"),
   ]
 #endif
 
@@ -20,7 +20,7 @@ let package = Package(
   targets: [
     library,
     .target(
-      name: "AsterismClient", dependencies: ["AsterismFFI"], path: "dist/AsterismClient",
+      name: "AsterismClient", dependencies: ["AsterismFFI"], path: "Sources",
       linkerSettings: linkerSettings),
   ]
 )
