@@ -37,7 +37,7 @@ const MAX_DOWN_TICKS: u64 = 10;
 pub(super) struct Quarantine {
     evidence: BTreeMap<NodeId, Evidence>,
     /// The peers that were quarantined at their first answer, so that their disks may be old too.
-    unverified_peers: BTreeSet<NodeId>,
+    unverified_peers: BTreeMap<NodeId, DiskId>,
     /// The first nonempty log that each peer has reported. Its later entries were not forgotten.
     first_tails: BTreeMap<(NodeId, RaftGroupId), LogTail>,
     /// The total time for which enough nodes have been up for P3 to apply.
@@ -349,7 +349,7 @@ impl RollbackDetector {
             let mut partners = self.list_possible_partners(scope, &members);
             let needs_replay = scope.is_quarantined() && members.can_commit_with(&partners);
             // No peer can show what such a majority has forgotten, and neither can a log with a gap.
-            partners.retain(|&node| self.may_have_forgotten(node, group, &members));
+            partners.retain(|&node| self.may_have_forgotten(scope, node, group, &members));
             let is_unverifiable = needs_replay
                 && members.can_commit_with(&partners)
                 && self.quarantine.has_initial_gap(scope, epoch);
@@ -413,11 +413,32 @@ impl RollbackDetector {
     }
 
     /// Returns whether the voter `node` has answered from a disk that may be old, or without its replica.
-    fn may_have_forgotten(&self, node: NodeId, group: RaftGroupId, members: &Members) -> bool {
-        let evidence = self.quarantine.evidence.get(&node);
+    fn may_have_forgotten(
+        &self,
+        scope: &RollbackScope,
+        node: NodeId,
+        group: RaftGroupId,
+        members: &Members,
+    ) -> bool {
+        let has_replica = |evidence: &Evidence| evidence.log_tails.contains_key(&group);
+        // Such a peer has applied the same rule, and knows better which gaps are older than its start.
+        let has_left_quarantine = |disk_id: DiskId| {
+            scope.peers.get_last_ping(node).is_some_and(|(ping, _)| {
+                ping.disk_id == disk_id
+                    && !ping.rollback.is_quarantined
+                    && ping.rollback.evidence.as_ref().is_some_and(has_replica)
+            })
+        };
+        let Quarantine {
+            unverified_peers,
+            evidence,
+            ..
+        } = &self.quarantine;
         members.voters.contains(&node)
-            && (self.quarantine.unverified_peers.contains(&node)
-                || evidence.is_some_and(|evidence| !evidence.log_tails.contains_key(&group)))
+            && (unverified_peers
+                .get(&node)
+                .is_some_and(|&disk_id| !has_left_quarantine(disk_id))
+                || evidence.get(&node).is_some_and(|first| !has_replica(first)))
     }
 
     /// Returns `None` until the replica of `group` has replayed its changes of membership.
@@ -532,7 +553,9 @@ impl RollbackDetector {
             && scope.is_quarantined()
         {
             if ping.rollback.is_quarantined && !self.quarantine.evidence.contains_key(&sender) {
-                self.quarantine.unverified_peers.insert(sender);
+                self.quarantine
+                    .unverified_peers
+                    .insert(sender, ping.disk_id);
             }
             // Every forgotten entry is older than the first answer. A log shrinks only by entries
             // that were not committed.

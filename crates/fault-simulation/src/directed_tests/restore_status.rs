@@ -338,6 +338,24 @@ fn gap_that_opens_after_a_restart_marks_nothing() {
     assert!(!simulation.is_incomplete(EPOCH));
 }
 
+/// Node 2 hears the others in their quarantine, and reads the metadata only after a gap has opened.
+#[test]
+fn node_that_finishes_a_common_restart_late_marks_nothing() {
+    let mut simulation = start_idle_cluster(60);
+    assert_eq!(simulation.submit_report(NODES[3]), IntakeOutcome::Accepted);
+    simulation.run_for(3000);
+    for id in NODES {
+        simulation.inject_crash(id, 100);
+    }
+    simulation.run_for(800);
+    simulation.inject_pause(NODES[1], 14_000);
+    simulation.run_for(10_000);
+    simulation.store.outage = Some(StoreOutage::Refused);
+    assert_eq!(simulation.submit_report(NODES[3]), IntakeOutcome::Accepted);
+    simulation.run_for(RESTART_TIMEOUT_MS);
+    assert!(!simulation.is_incomplete(EPOCH));
+}
+
 #[test]
 fn deletion_is_pending_again_while_a_restored_node_has_the_key() {
     let mut simulation = start_simulation(create_outage_scenario(10));
