@@ -67,7 +67,7 @@ A lying replica can mark an epoch, which is less than its power to refuse every 
 - The loss of all disks during an outage was marked only with relays. The replicas now show it to `recover` too.
 - `recover` marked every epoch whose key the log lacked, because the lost nodes might have served it during an outage. That would have left a gap at the replicas, and a client cannot report in an epoch whose randomness key no collector has fetched from them. So those epochs are no longer marked.
   An outage that lasts until an epoch's creation gives its key to the relays without any gap, so `recover` first kept that mark with relays. But each relay reports a replaced key that it has served, which is a proof.
-- The mark of a restarted majority counted every open gap, so a replica that was slow to start marked its epoch for an outage that began after the restart. Only a gap in the first metadata that the process has read counts now.
+- The mark of a restarted majority counted every open gap, so a replica that was slow to start marked its epoch for an outage that began after the restart. Only a gap in the first metadata that the process has read counts now, and only beside a peer that has not yet applied this rule itself.
 - An unverified vote during an outage marked each epoch that the copy lacked. With a log, the store has that epoch's key or the replicas have its gap, so nothing is inferred from clocks.
 - The mark of an unverified vote named every restarted voter in `old_disk_voted`, and that of a skipped epoch named the node that had found it. Without evidence against a disk, the incident now names none.
 - A node on another cluster's log wrote its objects there, and the own log then lacked them without a gap. Only the leader had checked the owner. Now each process reads the last snapshot before any other request, and refuses reports beside a foreign log.

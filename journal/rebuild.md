@@ -43,6 +43,20 @@ A group of 50 clients that opened before 3 invalid shares arrived stays sealed i
 
 `benchmark --path direct --workload girasol --reports 1000000 --measure-rebuild` rebuilt three replicas in 3.8 s, at 96,000 reports per CPU-second. That is one run of a development build with assertions, on a shared machine, before the reports waited for the secrets. The same build took 27,000 reports per CPU-second over HTTP.
 
+### Memory
+
+These are single verified runs of commit `342d210f` on 4 shared cores, with `benchmark --path direct --workload girasol --randomness keyed-hash --batch-size 1000 --measure-rebuild`. The nodes restart before the rebuild, so each phase has its own peak.
+
+| `memory_budget_mib` | Reports | Peak RSS of the three nodes under the load, MiB | During the rebuild |
+|---|---|---|---|
+| 64 | 750,000 | 315 to 341 | 270 to 273 |
+| 64 | 3,000,000 | 433 to 462 | 409 to 450 |
+| 64 | 3,500,000 | 428 to 440 | 431 to 468 |
+| 512 | 3,000,000 | 526 to 614 | 635 to 658 |
+
+A rebuild needs about as much as a saturating load, and less than the log's 1.1 GB. Neither stays within the budget, which does not cover the shards' entry caches and backlogs of up to 48 MiB each, or the collector.
+No run was long enough to show that the peak stops growing.
+
 ## What stays
 
 - After 8 minutes without the store, old copies of all nodes serve their lower counts. They have the state of a plain restart, whose reveals must go on.

@@ -68,6 +68,18 @@ The plan was to delete all inference. These parts remain, because an epoch witho
 | The anchor file | A copy whose witness has lost its disk is either never marked, which is a silent loss, or every restart beside an erased disk is. With a log it decides no mark. |
 | The audit in `recover` | Every recovery stops the epoch. |
 
+The randomness replicas now [have each gap](forgotten-gaps.md), so the deletion was tried again, by disabling one part at a time and running the tests that concern it.
+
+| Disabled | Result |
+|---|---|
+| The detection of a copy in `node_state/origin.rs` | Without a log, 9 losses that are marked today stay unmarked, such as `old_copy_that_looks_like_a_move_marks_its_epoch`. And a copy of a running node discards its replicas. |
+| `rollback/abandoned.rs` | With a log, the gap marks the epoch. Without one, a lost majority acknowledges reports in an unmarked epoch. |
+| The marks of `metadata/lost_history.rs` | Without a log, the epoch that a survivor's slow clock hides is unmarked. Most of that file restores result files from a backup, which no log replaces. |
+| The inspection of unwitnessed starts in `rollback/fork.rs` | The timelines still find a fork of an open epoch, but nothing names the old disk, and the witness keeps its branch for longer. This part guesses nothing: it compares log positions. |
+
+Treating an epoch without a log like one with a permanent gap would replace the first two, but needs that gap at the replicas. A disk from before the upgrade has no ID under which to ask for it,
+and each restart of a majority would mark that week. `rollback/quarantine.rs` is the wait that an outage of the store needs too. So these parts can go only in a release that refuses to run without a log.
+
 Relays use the mount's identity for their own disks, so that code stays too.
 
 Without a log, these cases have no fix, because two runs leave the same disks:
