@@ -107,3 +107,39 @@ One relay's VM lost 46% of its time to its host. That relay refused most uploads
 ## The workload `catalog`
 
 **Question.** Do the cost per report and the tail hold at 450,000 `catalog` reports/s in three regions, through the loss of one? The replicas alone need 30 to 70 cores, so one machine cannot answer that.
+
+**Method.** 52 VMs with AMD EPYC processors (family 26, IFMA), at the same distances. Each region had 5 relays, 3 nodes and 4 replicas on 8 cores each, and 5 simulators on 4. The cluster had the three schedules of `catalog`.
+The load lasted 120 s. After 38 s, all 12 servers of region c were cut off, and its clients went on. Clients start at a relay of their own region, as with geographic DNS whose names outlive a relay by 30 s.
+
+```sh
+asterism simulate --directory cluster --workload catalog --reports 54000000 --seed $SEED --partition $I/15 --rate 30000 --threads 4 \
+    --start-at $UNIX_TIME --geographic-dns --address-header x-forwarded-for --stall-timeout-s 400 --verify --json
+```
+
+The limit is 120 s of arrivals, 16 s of mixing delay and 0.5 s for a commit, or **136.5 s**. A confirmation from a near relay needs one round trip to another region, 80 to 120 ms.
+
+### Commit 5bda4ac5
+
+One run. **All 54 million reports counted exactly, without a mark, but the tail missed its target of 1 s by two orders of magnitude.** 99% were confirmed after 142 s and the last after 270 s. The repeats left the relays within 570 s.
+
+| Phase | Machines | Half, 90%, last, in s | Limit | Computing | Sending | Disk | Stolen | Waiting | Waiting for | Why the last was last |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Evaluate | 12 replicas | 127, 142, 143 | 120 | 24% | 4% | 0% | 5% | 67% | Arrivals | Clients' backoff |
+| Store | 15 relays | 149, 174, 186 | 120.1 | | | | | | Clients that it had refused | Its VM lost half of its time to its host |
+| Deliver | 15 relays | 160, 188, 202 | 136 | 4% | 12% | 1% | 9% | 74% | The mixing delay | The same relay |
+| Log and commit | 9 nodes | 161, 176, 176 | 136.5 | 7% | 8% | 1% | 4% | 80% | Deliveries | No tail |
+
+The shares include region c's idle time after its loss.
+
+| Confirmation | Median | Slowest 1%, in the best and the worst simulator |
+|---|---|---|
+| The first 10 s | 430 ms | 0.4 to 3.1 s |
+| 20 to 30 s, before the loss | 462 ms | 0.8 to 167 s |
+| 60 to 70 s after the loss | 262 ms | 0.5 to 4.7 s |
+
+The machines mostly waited. Idle relays refused 5% of the requests, in bursts of seconds, and a client that three relays refuse waits 30 to 150 s.
+The simulators were short of time too: their preparation took 126 of 130 s, and those of region c sent 1% of their sessions 12 s late.
+
+The servers used 112 µs per report: relays 26, replicas 63 and nodes 23. So for `catalog` the evaluations are over half of the cost, and [two fifths of them are padding](schedules.md#evaluations).
+
+**The rebuild.** All nine nodes were then erased. From the start of `recover`, the three epochs were readable after 101 s, and verified again. The nodes used 984 CPU-seconds, and at most 3.7 GB each with a memory budget of 8 GiB.
