@@ -76,6 +76,9 @@ The verdict depends only on the collector's accounts, so an empty batch gets it 
 
 **Cost.** The relays keep all envelopes of the epoch from then on, and send them again after each final verdict or takeover. A batch with only flooded reports needs no commit, so it is answered as fast as one with only padding.
 
+New envelopes wait behind those repeats. In the spool's simulated world, with a `max_delay` of 32 s, an uplink of 10 kB/s per relay and a flood of 400 s, one second of final verdicts raised the p99 from receipt to first delivery
+from 32 s to 213 s, and one relay's restart to 134 s (one seed each). A second cursor, so that repeats use only spare capacity, would avoid that.
+
 **Not solved.** A flood beyond the drain's space still delays the close until the volumes grow or `force-close` gives it up. A close without loss would need two passes:
 the relays send everything, the shards keep only a share count per tag, and the second pass stores just the groups that reach their threshold.
 
