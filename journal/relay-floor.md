@@ -2,7 +2,7 @@
 
 ## Problem
 
-A `girasol` report cost the relays 18 µs, or 450 µs per session, and the target was 11. **It is missed: these changes reach about 16 µs.** No further option that was tried or estimated exceeds 8% of a relay.
+A `girasol` report cost the relays 18 µs, or 450 µs per session, and the target was 11. **It is missed: these changes reach about 16 µs.** No further option that was tried or estimated reaches 9% of a relay.
 
 ## Method
 
@@ -72,7 +72,7 @@ These gains are estimates. All of them together would reach about 13 µs per rep
 
 ## Memory
 
-A relay took 500 to 750 MB at 30,000 reports/s [in three regions](time-profile.md), and 170 MB at 25,000 on one machine. Samples of 15 relays showed two parts.
+A relay took 500 to 750 MB at 30,000 reports/s [in three regions](time-profile.md), and 170 MB at 25,000 on one machine. Samples of 15 relays under `catalog`, which reached 1.5 GB when overloaded, showed two parts.
 
 - **Growth to about 400 MB with few connections.** A full segment is just over 8 MiB, and counted as 16 in the buffer pool. At its limit of 128 MiB the pool freed every buffer, and the allocator kept those pages for 60 s.
   The pool now has four classes per power of two, keeps its content at the limit, and frees what was unused for 30 s. `spool_benchmark 25 90000 16`, whose three spools share one pool, went from 589, 521 and 560 MB to 388, 440 and 368.
