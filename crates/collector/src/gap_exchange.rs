@@ -81,6 +81,13 @@ impl GapExchange {
             results.push(async move { (url, self.send_document(url, document).await) });
         }
         while let Some((url, result)) = results.next().await {
+            // A replica without space for this log has none of its gaps, which answers a check.
+            if matches!(result, Err((Some(StatusCode::INSUFFICIENT_STORAGE), _)))
+                && document.gaps.is_empty()
+            {
+                answers.add_answer(&[]);
+                cluster.report_gap_answers(answers.clone());
+            }
             match result {
                 Ok(answer) => {
                     answers.add_answer(&answer.gaps);

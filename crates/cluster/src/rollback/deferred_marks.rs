@@ -48,10 +48,13 @@ impl RollbackDetector {
                     return false;
                 }
                 marks.extend(vote.epochs.iter().map(|&epoch| (suspect, epoch)));
-                // The node state keeps the mark of any other epoch from now on.
+                // The node state keeps the mark of any other epoch from now on. A logged one can get a
+                // gap until it is closed, if the store returns without its objects.
                 vote.epochs.retain(|&epoch| {
                     !has_ended(metadata, epoch)
-                        || metadata.epochs.get(&epoch).is_some_and(awaits_record)
+                        || metadata.epochs.get(&epoch).is_some_and(|record| {
+                            record.is_logged() && record.state != EpochState::Closed
+                        })
                 });
                 !vote.epochs.is_empty()
             });

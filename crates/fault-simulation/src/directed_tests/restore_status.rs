@@ -356,6 +356,34 @@ fn node_that_finishes_a_common_restart_late_marks_nothing() {
     assert!(!simulation.is_incomplete(EPOCH));
 }
 
+/// The witness is lost, and the store is down until the epoch has ended.
+#[test]
+fn unverified_vote_marks_its_epoch_if_the_store_returns_empty_after_its_end() {
+    let mut simulation = start_idle_cluster(520);
+    simulation.inject_crash(NODES[2], 8100);
+    simulation.run_for(5000);
+    let (restore_ms, old_disk) = (
+        simulation.now_ms + 3000,
+        simulation.copy_disk(NODES[1], MountedSnapshot),
+    );
+    assert_eq!(simulation.submit_report(NODES[0]), IntakeOutcome::Accepted);
+    simulation.run_for(restore_ms - simulation.now_ms);
+    simulation.store.outage = Some(StoreOutage::Refused);
+    for id in [NODES[0], NODES[3]] {
+        simulation.inject_crash(id, 3_600_000);
+    }
+    simulation.replace_disk(NODES[1], old_disk, 100);
+    simulation.run_for(540_000);
+    assert_eq!(
+        simulation.fetch_status().unwrap().epochs[0].state,
+        EpochState::Closing
+    );
+    simulation.store.memory.objects.clear();
+    simulation.store.outage = None;
+    wait_for_close(&mut simulation);
+    assert!(simulation.is_incomplete(EPOCH));
+}
+
 #[test]
 fn deletion_is_pending_again_while_a_restored_node_has_the_key() {
     let mut simulation = start_simulation(create_outage_scenario(10));

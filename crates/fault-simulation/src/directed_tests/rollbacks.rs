@@ -453,6 +453,16 @@ fn restore_that_lacks_only_the_last_objects_loses_nothing() {
 /// the old disk, it sees only a candidate that lacks a committed entry, and keeps its replica.
 #[test]
 fn epoch_is_rebuilt_if_the_old_disk_is_erased_after_its_vote() {
+    erase_old_disk_after_its_vote(20_000, false);
+}
+
+/// Node 3 may still lead the other branch, and the witness then leaves its own.
+#[test]
+fn epoch_is_rebuilt_if_the_old_disk_is_erased_just_before_the_witness_returns() {
+    erase_old_disk_after_its_vote(15_000, true);
+}
+
+fn erase_old_disk_after_its_vote(witness_delay_ms: u64, may_witness_repair: bool) {
     let mut simulation = start_idle_cluster(90);
     simulation.scenario.profile = Profile::Overlapping;
     simulation.start_readers();
@@ -469,9 +479,9 @@ fn epoch_is_rebuilt_if_the_old_disk_is_erased_after_its_vote() {
     }
     assert_eq!(simulation.submit_report(WITNESS), IntakeOutcome::Accepted);
     simulation.run_for(restore_ms - simulation.now_ms);
-    // If node 3 leads, it has stepped down when they return.
+    (simulation.faults.damaged_nodes).extend(may_witness_repair.then_some(WITNESS));
     for id in [WITNESS, COLLECTOR] {
-        simulation.inject_crash(id, 20_000);
+        simulation.inject_crash(id, witness_delay_ms);
         simulation.get_host_mut(id).get_job_delay_ms = |_| 0;
     }
     simulation.replace_disk(RESTORED_NODE, disk, 100);
