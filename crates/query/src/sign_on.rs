@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use asterism_credentials::{BearerToken, TokenFile};
 use asterism_http::{Problem, StatusCode};
-use axum::http::{HeaderMap, HeaderName, Method};
+use axum::http::{HeaderMap, HeaderName, Method, header};
 use headers::authorization::Basic;
 use headers::{Authorization, HeaderMapExt};
 use serde::{Deserialize, Serialize};
@@ -64,8 +64,12 @@ impl TrustedProxy {
         headers: &HeaderMap,
     ) -> Result<Identity, Problem> {
         // A browser attaches the proxy's cookie to the requests of any site.
-        let site = headers.get("sec-fetch-site");
-        if !method.is_safe() && site.is_some_and(|site| site != "same-origin") {
+        // One that omits `Sec-Fetch-Site`, as all do without TLS, still sends `Origin` with a change.
+        let is_same_origin = match headers.get("sec-fetch-site") {
+            Some(site) => site == "same-origin",
+            None => !headers.contains_key(header::ORIGIN),
+        };
+        if !method.is_safe() && !is_same_origin {
             let detail = "a signed-on user cannot make a change from another origin";
             return Err(Problem::new(StatusCode::FORBIDDEN, detail));
         }

@@ -40,7 +40,7 @@ pub fn check_file(input: &[u8]) {
             || Ok(file.clone()),
             indexes,
             SkipPolicy::Never,
-            &mut Vec::new(),
+            &mut Default::default(),
         );
         let is_verified = read_segment(&disk, loaded.id).is_ok();
         assert!(

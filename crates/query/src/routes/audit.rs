@@ -26,6 +26,8 @@ const MAX_PATH_LENGTH: usize = 512;
 #[derive(Default)]
 pub struct AuditDetails {
     pub identity: OnceLock<Identity>,
+    /// A signed-on user, also one without a role.
+    pub user: OnceLock<String>,
     /// What the body names, unless the path does.
     pub subject: OnceLock<String>,
 }
@@ -87,7 +89,7 @@ pub async fn audit_request(
             subject = details.subject.get(),
             status = status.map(|status| status.as_u16()),
             role = identity.map(|identity| identity.role.as_str()),
-            token_name = identity.map(|identity| &identity.name),
+            token_name = identity.map(|identity| &identity.name).or(details.user.get()),
             omitted_count,
             "operator request"
         );

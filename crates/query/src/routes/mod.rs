@@ -104,7 +104,7 @@ async fn authorize_request(
     mut request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
-    let identity = find_identity(&services, &request)?;
+    let identity = find_identity(&services, &request, &audit)?;
     let role = audit.identity.get_or_init(|| identity).role.clone();
     request.extensions_mut().insert(role.clone());
     let scope = match role {
@@ -119,11 +119,16 @@ async fn authorize_request(
     Ok(next.run(request).await)
 }
 
-fn find_identity(services: &Services, request: &Request) -> Result<Identity, Problem> {
+fn find_identity(
+    services: &Services,
+    request: &Request,
+    audit: &AuditDetails,
+) -> Result<Identity, Problem> {
     let headers = request.headers();
     if let Some(proxy) = &services.proxy
         && let Some(name) = proxy.find_user(headers)
     {
+        audit.user.get_or_init(|| name.clone());
         return proxy.authorize_user(name, request.method(), headers);
     }
     let refuse_request = |detail: &str| {

@@ -67,8 +67,12 @@ async fn groups_count_only_with_the_token_of_the_proxy() {
 #[tokio::test]
 async fn another_site_cannot_use_a_session_for_a_change() {
     let (fixture, _file) = start_behind_proxy("x-forwarded-groups").await.unwrap();
-    for site in ["cross-site", "same-site"] {
-        let request = build_request(&fixture, true, "operators").header("sec-fetch-site", site);
+    for (name, value) in [
+        ("sec-fetch-site", "cross-site"),
+        ("sec-fetch-site", "same-site"),
+        ("origin", "http://other.example"),
+    ] {
+        let request = build_request(&fixture, true, "operators").header(name, value);
         let response = request.basic_auth("alice", Some(PROXY_TOKEN)).send().await;
         assert_problem(response.unwrap(), 403, "another origin").await;
     }
