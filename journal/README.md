@@ -33,6 +33,9 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 - [Recording a single value that the epoch already has](redundant-single-values.md)
 - [Which of the clients' known issues are limits](client-limits.md)
 - [A stated contract for CSV files](csv-contract.md)
+- [Aggregation on the client](client-aggregation.md)
+- [The client's CPU time in a browser](browser-cpu.md)
+- [Packages for Kotlin, Swift and Python](language-bindings.md)
 
 ## Relay
 
@@ -55,6 +58,7 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 - [Forwarding evaluations through the relay](forwarding.md)
 - [Relay zones](relay-zones.md)
 - [Three fixes of the relays, and the cases that have none](relay-limits.md)
+- [The floor of a relay's cost](relay-floor.md)
 
 ## Collector
 
@@ -104,6 +108,7 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 - [Rebuilding an epoch from the report log](rebuild.md)
 - [Three known issues that are limits](limits-of-disks-and-clocks.md)
 - [Serving only the last release, and opening all of them](oldest-peer.md)
+- [Moving shards by load](elasticity.md)
 
 ## Counting and storage
 
@@ -116,6 +121,7 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 - [Published rows spill to disk](row-spill.md)
 - [The cost of a `deep` report](deep-cost.md)
 - [Checkpoint shipping: only the leader applies the log](checkpoint-shipping.md)
+- [A node's budget of disk space, descriptors and memory](resource-budget.md)
 
 ## Queries and operation
 
