@@ -33,3 +33,14 @@ Only the accepted total was checked.
 
 Other commits lay between these two builds, and the second run had AVX-512 disabled in AWS-LC, so their CPU times do not
 compare. [The cost of `deep`](deep-cost.md) has timings from a quiet machine.
+
+## Attributes with many labels
+
+In `catalog`, the inner layers that moved to another shard were still 106 of each replica's 414 B of log per report, because *k* assumes two values per attribute.
+In an epoch of format version 5, a metric's subtrees now start at the first depth whose labels give more than max(*n*, *n*²/8) prefixes for *n* shards, and at *k* at the latest.
+Text still counts as two values. For `catalog` that depth is 1 with 6 shards and 2 with 12, and those layers fell to 45 B (one run each, with 6 shards).
+
+The bound grows faster than *n*, because labels are not equally common. The price is the worst case: with 6 shards, one of them stores most sealed layers of a metric whose first
+attribute has 7 or more labels, if one label dominates. That case was not measured.
+
+Giving a group to the shard of its parent's row would save one more hop at no cost in balance. It was rejected, because a rebuild places each logged secret without knowing any row.
