@@ -10,7 +10,7 @@ and [removing one cause at a time](node-cost-behind-relays.md) had gained little
 
 ## Result
 
-342d210f alternated with 3006f69c on 4 cores of a busy Intel VM with IFMA, which also ran the relays, the replicas and the clients. Every run had a new seed and passed
+342d210f alternated with 3006f69c on 4 cores of a busy Intel VM with IFMA, which also ran the relays, the randomness service and the clients. Every run had a new seed and passed
 verification. Both builds had frame pointers and 16 codegen units, and the second also has other work. Bytes are per report and summed over the three nodes.
 
 | `asterism benchmark` | | 342d210f | 3006f69c | Ratio of the means |
@@ -25,7 +25,7 @@ verification. Both builds had frame pointers and 16 codegen units, and the secon
 | `--reports 900000 --rate 40000` (`girasol`) | µs | 15.9, 16.8, 16.2 | 14.2, 13.8, 15.7 | 0.90 |
 | | Peak bytes | 403, 402, 408 | 415, 412, 417 | 1.03 |
 
-The replicas' code is the same in both builds, and their cost had ratios of 0.99, 0.92 and 0.95 in these three groups. That much of each gain may be the machine's drift.
+The randomness service does the same arithmetic in both builds, and its cost had ratios of 0.99, 0.92 and 0.95 in these three groups. That much of each gain may be the machine's drift.
 `girasol` logs 3% more, probably because keys reach the collectors later.
 
 ## Design
@@ -77,7 +77,7 @@ The figures are from single `catalog` runs, and from their profiles where change
 No other function exceeds 0.5 µs. Without any fixed cost, we estimate 18 µs for `catalog` and 11 for `girasol` at these sizes, so the targets are at or below this design's floor.
 
 Of a replica's 353 B of log per `catalog` report, 275 are intakes, 45 inner layers that moved to another shard, 17 deduplication and counts, and 15 definitions, padding and headers.
-With 3,000 clients most reports end in a sealed layer, which is ciphertext. Its three copies alone exceed half of the earlier peak. No run reached a checkpoint, so compaction was not measured.
+With 3,000 clients most reports end in a sealed layer, which is ciphertext. The three copies of the intakes alone exceed half of the earlier peak. No run reached a checkpoint, so compaction was not measured.
 
 An undecryptable envelope still costs a library's multiplication. Repeating it in the lanes with the negated scalar would be cheaper, but would repeat a defect in decoding or encoding a point,
 and so lose a confirmed report. The relays' quotas bound that cost.
