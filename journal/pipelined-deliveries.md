@@ -9,7 +9,7 @@ A relay with a backlog also handed it to a neighbor, and two thirds of all batch
 
 Steps of at most one segment's size follow each other without waiting, and are released in order, because a file's released envelopes are a prefix. A takeover repeats at most the 16 steps in flight.
 
-The limit on the bytes in flight starts at 16 MiB. It doubles per round trip, up to 128 MiB, while batches take less than 250 ms plus six times the fastest recent one, and otherwise falls back toward 16 MiB.
+The limit on the bytes in flight starts at 16 MiB. It doubles per round trip, up to 128 MiB, while batches take less than 1,250 ms plus six times the fastest recent one, and otherwise falls back toward 16 MiB.
 The usual rule of twice the bandwidth-delay product was rejected on paper: each growth opens new connections, whose handshake and slow start take about nine round trips and would look like a queue.
 
 The transport stays HTTP/1.1 with one connection per batch. It has no window besides TCP's, and a lost packet delays one batch.
@@ -28,10 +28,25 @@ The rates are envelopes/s from 50% to 95% of the backlog, and in parentheses fro
 The backlog was 4.5 million envelopes, 3 million with loss, and 0.6 to 1 million for 78918b20, which handed 9 to 44% of it to a neighbor. The two pipelined runs are of different commits. The router loses whole offloaded packets of up to 64 KiB.
 
 With collectors of unlimited speed, the rate at 150 ms is not 90% of that at 2 ms. Both are at the limit of 128 MiB per commit time, and the longer round trip and new connections lengthen that time. A higher limit would raise both rates and not their ratio, and a collector has 192 MiB for all bodies.
-The ratio should reach 90% once the collectors take less than the rate at 150 ms. That was not measured.
 
 A step now opens a segment only when its buffer is empty, and passes runs of envelopes instead of one counted reference each. The relays' CPU time per delivered envelope, with TLS and the peers' erasures, went from 1.05 to 0.94 µs in one run each at 2 ms with a commit time of 50 ms, which is within the noise of these runs.
 What remains is mostly four copies (disk, decryption, shuffle, socket) and two passes of AES-GCM. One job reads a step's segments in turn, 128 KiB at a time, so a disk with 1 ms per read limits a large backlog to about 330,000 envelopes/s. Concurrent jobs would give each batch a subset of the segments, which shrinks the set in which a report hides.
+
+## With a real collector
+
+The mocks answered every batch after the same time. A real collector answers a small one in milliseconds, but holds others for up to a second to fill its intake. The limit's allowance was then 250 ms, so those
+batches counted as a queue, and a near relay stayed at 16 MiB. The allowance now includes that second.
+
+One relay on one core drained 1.56 million envelopes of `hot` to one node on three cores, after an outage in which its batches had timed out. The node's limit is about 370,000/s.
+The rates are from 30% to 95% of the backlog, and in parentheses from the first delivery to 99%. Each is one run.
+
+| Round trip | Allowance of 250 ms | 1,250 ms |
+|---|---|---|
+| 2 ms | 55,000 (56,000) | 409,000 (228,000) |
+| 150 ms | 239,000 (101,000) | 215,000 (105,000) |
+
+**The rate at 150 ms is 53% of that at 2 ms, and misses the 75% that we wanted.** We had expected 90% with real collectors. But this backlog ends before the limit has grown: it starts at 16 KiB after the timeouts, and each
+growth needs new connections with their slow start. A backlog that outlasts those 12 s did not fit on the disk. A relay delivers at that distance only while its region has no collector.
 
 ## Wrong guesses
 

@@ -19,8 +19,9 @@ const FAST_INCREASE_FACTOR: usize = 3;
 /// Near the link's capacity, the limit grows by this fraction per round trip instead of doubling.
 const SLOW_INCREASE_DIVISOR: usize = 16;
 /// A batch may take this long, plus [`ROUND_TRIP_FACTOR`] times the fastest recent batch, before it
-/// counts as having waited in a queue.
-const QUEUE_TIME_MS: i64 = 250;
+/// counts as having waited in a queue. An idle collector holds a batch for up to 1 s, in which it
+/// waits for further ones, so a lower limit would lengthen that wait.
+const QUEUE_TIME_MS: i64 = 1250;
 /// A new connection needs several round trips for its handshake and for TCP's slow start.
 const ROUND_TRIP_FACTOR: i64 = 6;
 /// If even the fastest batch takes longer, the cause is no distance.
@@ -80,7 +81,7 @@ impl CongestionWindow {
         });
         let (fastest_ms, _) = *self.fastest_batch.get_or_insert((duration_ms, now_ms));
         if self.is_reduced() {
-            self.limit_bytes += if duration_ms < MIN_TIMEOUT_MS {
+            self.limit_bytes += if duration_ms < QUEUE_TIME_MS {
                 FAST_INCREASE_FACTOR * batch.size_bytes
             } else if duration_ms < MAX_COMMIT_TIME_MS.max(self.timeout_ms / 3) {
                 batch.size_bytes
@@ -108,5 +109,33 @@ impl CongestionWindow {
         };
         let limit_bytes = (batch.flight_bytes / DECREASE_DIVISOR).max(min_limit_bytes);
         self.limit_bytes = self.limit_bytes.min(limit_bytes);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Commits one limit's worth of bytes after `duration_ms`, and returns the new limit.
+    fn commit_flight(window: &mut CongestionWindow, duration_ms: i64) -> usize {
+        let size_bytes = window.limit_bytes();
+        let batch = Transmission {
+            sent_ms: 0,
+            size_bytes,
+            flight_bytes: size_bytes,
+        };
+        window.record_commit(batch, duration_ms);
+        window.limit_bytes()
+    }
+
+    #[test]
+    fn batch_that_a_near_collector_holds_for_a_second_is_no_sign_of_a_queue() {
+        let mut window = CongestionWindow {
+            limit_bytes: 1 << 20,
+            ..CongestionWindow::default()
+        };
+        let limits_mib = [10, 1100, 1100, 1310, 1311]
+            .map(|duration_ms| commit_flight(&mut window, duration_ms) >> 20);
+        assert_eq!(limits_mib, [4, 16, 32, 64, 32]);
     }
 }
