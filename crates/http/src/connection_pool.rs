@@ -220,6 +220,7 @@ impl ConnectionPool {
         socket.set_nodelay(true)?;
         if round_trip >= MIN_DISTANT_ROUND_TRIP {
             request_bbr(&socket);
+            lower_retransmission_timeout(&socket);
         }
         let tls_config = self.tls_config.borrow().clone();
         if url.scheme() == "http" {
@@ -312,8 +313,8 @@ impl Server {
         if !(MIN_DISTANT_ROUND_TRIP..CONNECT_TIMEOUT).contains(&self.round_trip) {
             return false;
         }
-        // Pacing adds half a round trip to a request.
-        let cycle_time = self.round_trip * 3 / 2 + REST_TIME;
+        // A request takes up to five round trips if packets are lost, and later ones wait for it.
+        let cycle_time = self.round_trip * 5 + REST_TIME;
         let required_count =
             (cycle_time.div_duration_f32(REQUEST_INTERVAL) as usize).min(MAX_IDLE_COUNT);
         let is_needed = Arc::strong_count(&self.warm_token) - 1 + self.warm_up_count
@@ -394,6 +395,29 @@ fn request_bbr(socket: &TcpStream) {
         WARNING.call_once(|| {
             tracing::warn!(%error, "cannot use BBR for a distant server; add bbr to net.ipv4.tcp_allowed_congestion_control");
         });
+    }
+    #[cfg(not(target_os = "linux"))]
+    let _ = socket;
+}
+
+/// A lost retransmission is repeated only after a timeout, by default the round trip plus 200 ms.
+/// Linux before 6.15 refuses the option, and keeps that default.
+fn lower_retransmission_timeout(socket: &TcpStream) {
+    #[cfg(target_os = "linux")]
+    {
+        const TCP_RTO_MIN_US: libc::c_int = 45;
+        /// Just above the delay of an acknowledgement.
+        const MARGIN_US: libc::c_int = 50_000;
+        // SAFETY: The descriptor is open, and the pointer and the size are those of one `c_int`.
+        unsafe {
+            libc::setsockopt(
+                std::os::fd::AsRawFd::as_raw_fd(socket),
+                libc::IPPROTO_TCP,
+                TCP_RTO_MIN_US,
+                std::ptr::from_ref(&MARGIN_US).cast(),
+                size_of_val(&MARGIN_US) as libc::socklen_t,
+            )
+        };
     }
     #[cfg(not(target_os = "linux"))]
     let _ = socket;

@@ -7,7 +7,7 @@ use asterism_protocol::Epoch;
 
 use super::flight_window::FlightWindow;
 use super::journal::{COMMIT_TIMEOUT_MS, Commit, Journal};
-use super::links::Links;
+use super::links::{COMMIT_ROUND_TRIP_COUNT, Links};
 use super::mixer::Mixer;
 use super::shedding::LoadShedder;
 use crate::data::{FileId, Pool};
@@ -20,8 +20,9 @@ const BUSY_COMMIT_INTERVAL_MS: i64 = 25;
 const MAX_COMMIT_INTERVAL_MS: i64 = 50;
 /// A commit costs two fsyncs and a request, which this many uploads should share.
 const COMMIT_UPLOAD_COUNT: i64 = 20;
-/// Limit on the uploads of a pool that wait for a commit, and so on the size of a write.
-const MAX_QUEUED_BYTES: usize = 8 << 20;
+/// Limit on the uploads of a pool that wait for a commit. At 100,000 envelopes/s it lasts 0.6 s.
+const MAX_QUEUED_BYTES: usize = 32 << 20;
+const MAX_WRITE_BYTES: usize = 8 << 20;
 /// A queue of this age takes no upload, even if those of all relays are as old.
 const MAX_QUEUE_AGE_MS: i64 = 2000;
 /// The commits in flight are what the link carries in this time, so that none times out.
@@ -60,7 +61,7 @@ impl Default for Intake {
         Self {
             writers: BTreeMap::new(),
             requests: Requests::default(),
-            window: FlightWindow::new(MAX_QUEUED_BYTES, MIN_FLIGHT_BYTES..=MAX_FLIGHT_BYTES),
+            window: FlightWindow::new(MAX_WRITE_BYTES, MIN_FLIGHT_BYTES..=MAX_FLIGHT_BYTES),
             shedder: LoadShedder::default(),
         }
     }
@@ -127,6 +128,8 @@ impl Intake {
     /// Ends and starts the commits and journals that are due.
     pub fn advance_writers(&mut self, context: &mut Context, links: &mut Links, mixer: &mut Mixer) {
         let now_ms = context.now_ms();
+        let latency_ms =
+            COMMIT_ROUND_TRIP_COUNT * links.find_max_round_trip_ms(context.peers.successors());
         for (&pool, writer) in &mut self.writers {
             for journal in &mut writer.journals {
                 while let Some((commit, result)) = journal.poll_commit(context, links) {
@@ -135,7 +138,8 @@ impl Intake {
                     if result.is_ok() || duration_ms > FLIGHT_TARGET_MS {
                         (self.window).record_request(
                             commit.flight_bytes,
-                            duration_ms,
+                            // Round trips must not shrink the window, which would fill the queue.
+                            (duration_ms - latency_ms).max(duration_ms / 2),
                             FLIGHT_TARGET_MS,
                         );
                         (self.shedder).record_confirmation(now_ms - commit.arrival_ms, now_ms);
@@ -247,7 +251,7 @@ impl Writer {
         let uploads = self.take_uploads(|upload, _| {
             let is_first = size_bytes == 0;
             size_bytes += upload.batch.len();
-            is_first || size_bytes <= free_bytes
+            is_first || size_bytes <= free_bytes.min(MAX_WRITE_BYTES)
         });
         self.last_upload_count = uploads.len();
         let journal = self

@@ -310,10 +310,13 @@ impl Journal {
             return self.send_part(context, links, index).is_some();
         };
         let (now_ms, [overdue_ms, stall_ms]) = (context.now_ms(), self.list_timeouts_ms());
+        let slow_ms = self.commits[0].start_ms + links.get_slow_age_ms(receiver);
+        if now_ms >= slow_ms.min(overdue_ms) {
+            links.mark_slow(receiver, now_ms);
+        }
         if now_ms < overdue_ms {
             return true;
         }
-        links.mark_slow(receiver, now_ms);
         if let Some(other) = (self.successors).select_receiver(context, links, &self.parts, index) {
             // It lacks the earlier commits too, which would add to the load of a link that is only slow.
             if now_ms >= stall_ms {

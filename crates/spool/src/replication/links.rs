@@ -7,7 +7,9 @@ use crate::state::disk_health::SLOW_WRITE_MS;
 
 /// A round trip counts for between one and two of these periods.
 const SAMPLE_PERIOD_MS: i64 = 30_000;
-/// For this long after an overdue commit, new files go to the other successor.
+/// Pacing and a lost packet make a commit take this many round trips, at any rate of its link.
+pub(super) const COMMIT_ROUND_TRIP_COUNT: i64 = 4;
+/// For this long after a slow commit, new files go to the other successor.
 const SLOW_LINK_MS: i64 = 30_000;
 
 #[derive(Default)]
@@ -40,6 +42,19 @@ impl Links {
     pub fn get_round_trip_ms(&self, peer_index: usize) -> i64 {
         let link = self.links.get(&peer_index);
         (link.and_then(|link| link.round_trips_ms.into_iter().flatten().min())).unwrap_or(0)
+    }
+
+    /// Returns the longest round trip to one of `peer_indexes`.
+    pub fn find_max_round_trip_ms(&self, peer_indexes: &[usize]) -> i64 {
+        let round_trips_ms = peer_indexes
+            .iter()
+            .map(|&index| self.get_round_trip_ms(index));
+        round_trips_ms.max().unwrap_or(0)
+    }
+
+    /// Returns the age of a commit from which new files go to the other successor.
+    pub fn get_slow_age_ms(&self, peer_index: usize) -> i64 {
+        SLOW_WRITE_MS + COMMIT_ROUND_TRIP_COUNT * self.get_round_trip_ms(peer_index)
     }
 
     /// Returns the age from which a commit is overdue. A new connection needs two round trips to open,

@@ -8,6 +8,8 @@ use crate::state::peers::Peers;
 
 /// A shorter wait, apart from the round trips, is never refused.
 const MIN_AGE_LIMIT_MS: i64 = 100;
+/// A commit takes two round trips, and a refused client needs four to reach a relay in another region.
+const ROUND_TRIP_COUNT: i64 = 6;
 /// A queue that is too old for less time has met a single slow write or a lost packet.
 const SUSTAINED_DELAY_MS: i64 = 750;
 /// The uploads that find out whether a link has recovered are slow. So the period doubles each time.
@@ -55,11 +57,8 @@ impl LoadShedder {
             .iter()
             .map(|&(_, time_ms)| time_ms)
             .fold(i64::MAX, i64::min);
-        let round_trips_ms =
-            (peers.successors().iter()).map(|&index| links.get_round_trip_ms(index));
-        let round_trip_ms = round_trips_ms.max().unwrap_or(0);
-        self.age_limit_ms =
-            wait_ms.map(|wait_ms| MIN_AGE_LIMIT_MS.max(2 * wait_ms) + 2 * round_trip_ms);
+        let distance_ms = ROUND_TRIP_COUNT * links.find_max_round_trip_ms(peers.successors());
+        self.age_limit_ms = wait_ms.map(|wait_ms| MIN_AGE_LIMIT_MS.max(2 * wait_ms) + distance_ms);
     }
 
     /// Records a commit whose oldest upload has waited for `wait_ms`.

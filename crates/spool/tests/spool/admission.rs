@@ -217,16 +217,20 @@ fn copies_and_uploads_move_away_from_a_slow_disk_and_return() {
 }
 
 #[test]
-fn uploads_beyond_one_commit_are_refused_at_once() {
+fn uploads_beyond_the_queue_limit_are_refused_at_once() {
     let mut world = World::start();
     world.relays[0].job_duration_ms = 400;
-    (0..10_000).for_each(|number| world.submit_upload(0, number, EPOCH, false));
+    (0..34_000).for_each(|number| world.submit_upload(0, number, EPOCH, false));
     world.run_for(0);
-    // The first upload is being written, and 8 MiB are 8,065 further ones.
-    assert_eq!(world.answers.len(), 10_000 - 8066);
-    assert_eq!(world.answers[&8066], Err(Refusal::Overloaded.into()));
+    // The first upload is being written, and 32 MiB are 32,263 further ones.
+    assert_eq!(world.answers.len(), 34_000 - 32_264);
+    assert_eq!(world.answers[&32_264], Err(Refusal::Overloaded.into()));
+    // A write takes 8 MiB.
     world.run_for(800);
     assert!((0..8066).all(|number| world.answers[&number].is_ok()));
+    assert!(!world.answers.contains_key(&8066));
+    world.run_for(1700);
+    assert!((0..32_264).all(|number| world.answers[&number].is_ok()));
 }
 
 #[test]

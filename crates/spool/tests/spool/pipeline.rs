@@ -314,6 +314,18 @@ fn no_relay_refuses_if_all_are_slow_or_stall_together_or_one_is_distant() {
 }
 
 #[test]
+fn distant_relay_avoids_a_slow_successor_and_refuses_only_if_another_region_is_faster() {
+    let mut world = start_distant_relays(1, 6, 150);
+    FLEET_LOAD.run_for(&mut world, 2000);
+    world.link_delays_ms.insert((0, 1), 800);
+    FLEET_LOAD.run_for(&mut world, 4000).check_all_confirmed();
+    let outcome = FLEET_LOAD.run_for(&mut world, 3000);
+    assert!(outcome.get_percentile_ms(100) < 300);
+    world.link_delays_ms.insert((0, 2), 800);
+    FLEET_LOAD.run_for(&mut world, 6000).check_all_confirmed();
+}
+
+#[test]
 fn overloaded_links_stay_busy_and_no_commit_times_out() {
     let mut world = start_distant_relays(1, 2, 0);
     world.network.bytes_per_ms.insert(0, 150);
