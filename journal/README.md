@@ -48,6 +48,8 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 - [The sessions of relays and replicas on the fast path](client-path.md)
 - [Copies between relays at any distance](pipelined-replication.md)
 - [Pipelined deliveries](pipelined-deliveries.md)
+- [Regions on one machine, and near relays](regions.md)
+- [Confirmations under packet loss](packet-loss.md)
 - [One departure schedule per segment](departure-schedule.md)
 - [Asking the other relays for a receipt](receipt-lookup.md)
 - [Delivering without the metadata majority](provisional-verdicts.md)
@@ -109,6 +111,7 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 - [Three known issues that are limits](limits-of-disks-and-clocks.md)
 - [Serving only the last release, and opening all of them](oldest-peer.md)
 - [Moving shards by load](elasticity.md)
+- [Waking a node once per tick](event-batching.md)
 
 ## Counting and storage
 
