@@ -59,7 +59,8 @@ The first acknowledgement of an outage now waits for one more round trip and fsy
 A failed write of the backlog made the gap permanent, so one error of a disk during an outage marked every later rebuild or restart of that epoch. But no rule depends on that file: only the process that has opened a gap closes it.
 Such objects now wait in memory, up to 1/32 of the budget.
 
-The replicas have no credential of the aggregator. The random ID of the log serves as one: a stranger cannot add a gap, but can use up the 64 slots of a replica before the cluster's first request, which `status` reports.
+The replicas have no credential of the aggregator. The random ID of the log serves as one: a stranger cannot add a gap, but could use up the 64 slots of a replica before the cluster's first request.
+Once acknowledgements waited for the replicas, a review stopped them that way. Further slots now need a token that derives from the replicas' secret. Requiring it for all would have added a step to every upgrade.
 A lying replica can mark an epoch, which is less than its power to refuse every client. It learns when the store has failed.
 
 ## What followed

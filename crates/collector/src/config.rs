@@ -19,6 +19,10 @@ pub struct CollectorConfig {
     /// PEM file of the CA that signs the replicas' certificates. Default: the system's roots.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub randomness_ca_certificate_path: Option<PathBuf>,
+    /// The `gap_token` of `randomness.json`. Without it, strangers can use up a new replica's space for
+    /// the gaps of the report log.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub randomness_gap_token: Option<String>,
     /// Key file of the Oblivious HTTP gateway, equal on all collectors. Default: no gateway.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub ohttp_key_path: Option<PathBuf>,
@@ -51,6 +55,7 @@ impl Default for CollectorConfig {
         Self {
             listener: ListenerConfig::new("127.0.0.1:8080"),
             randomness_urls: Vec::new(),
+            randomness_gap_token: None,
             randomness_ca_certificate_path: None,
             ohttp_key_path: None,
             signing_key_path: "signing-key.toml".into(),

@@ -109,7 +109,10 @@ impl GapExchange {
         document: &GapsDocument,
     ) -> Result<GapsDocument, (Option<StatusCode>, String)> {
         let body = serde_json::to_vec(document).expect("the document has no map");
-        let request = self.client.get_client(HttpVersion::Http1).post(url.clone());
+        let mut request = self.client.get_client(HttpVersion::Http1).post(url.clone());
+        if let Some(token) = &self.context.config.randomness_gap_token {
+            request = request.bearer_auth(token);
+        }
         let response = (request.body(body).send().await)
             .and_then(reqwest::Response::error_for_status)
             .map_err(|error| (error.status(), describe_root_cause(&error)))?;
@@ -122,8 +125,8 @@ impl GapExchange {
 fn describe_refusal(url: &Url, status: StatusCode) -> Cause {
     let problem = match status {
         StatusCode::INSUFFICIENT_STORAGE => {
-            "has no space for the gaps of this report log, until its \
-                                             operator deletes its file `gaps` and restarts it"
+            "has no space for the gaps of this report log, because \
+             collector.randomness_gap_token is missing or outdated; import its randomness.json again"
                 .to_owned()
         }
         _ => format!(

@@ -1,7 +1,8 @@
 //! Remembers the gaps of the clusters' report logs, which old copies of their nodes would forget.
 //!
 //! The route is public, and the random `log_id` is its only credential. So the memory and the rate
-//! of writes are bounded, and a new log never displaces one that is in use.
+//! of writes are bounded, and a new log never displaces one that is in use. Half of the slots are
+//! only for requests with the gap token, so that a stranger cannot keep a cluster from getting one.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -16,6 +17,7 @@ use tokio::sync::{Notify, watch};
 
 const FILE_NAME: &str = "gaps";
 const FILE_VERSION: u32 = 1;
+/// A request with the gap token may add as many again.
 const MAX_LOG_COUNT: usize = 64;
 /// A log that has had no request for this long may be replaced.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -61,7 +63,11 @@ impl GapStore {
         }
     }
 
-    pub async fn handle_request(&self, request: Request) -> Result<Response, Problem> {
+    pub async fn handle_request(
+        &self,
+        request: Request,
+        has_token: bool,
+    ) -> Result<Response, Problem> {
         if request.method() != Method::POST {
             return Err(Problem::method_not_allowed("POST"));
         }
@@ -70,12 +76,18 @@ impl GapStore {
             let detail = format!("invalid gaps document: {error}");
             Problem::new(StatusCode::BAD_REQUEST, detail)
         })?;
-        Ok(build_json_response(&self.store_document(&document).await?))
+        Ok(build_json_response(
+            &self.store_document(&document, has_token).await?,
+        ))
     }
 
     /// Returns once the gaps of `document` are durable, because the cluster then acknowledges their reports.
-    async fn store_document(&self, document: &GapsDocument) -> Result<GapsDocument, Problem> {
-        let merged = self.merge_document(document, Instant::now())?;
+    async fn store_document(
+        &self,
+        document: &GapsDocument,
+        has_token: bool,
+    ) -> Result<GapsDocument, Problem> {
+        let merged = self.merge_document(document, has_token, Instant::now())?;
         let change_count = self.state.lock().change_count;
         let mut saved_counts = self.saved_count.subscribe();
         let save =
@@ -92,6 +104,7 @@ impl GapStore {
     fn merge_document(
         &self,
         document: &GapsDocument,
+        has_token: bool,
         now: Instant,
     ) -> Result<GapsDocument, Problem> {
         let (log_id, gap_count) = (document.log_id, document.gaps.len());
@@ -102,11 +115,12 @@ impl GapStore {
         let state = &mut *self.state.lock();
         let is_new_log = !state.logs.contains_key(&log_id);
         if is_new_log {
-            if state.logs.len() >= MAX_LOG_COUNT {
+            let max_count = MAX_LOG_COUNT << usize::from(has_token);
+            if state.logs.len() >= max_count {
                 (state.logs).retain(|_, (_, time)| now.duration_since(*time) < IDLE_TIMEOUT);
             }
-            if state.logs.len() >= MAX_LOG_COUNT {
-                let detail = format!("the replica has the gaps of {MAX_LOG_COUNT} other logs");
+            if state.logs.len() >= max_count {
+                let detail = format!("the replica has the gaps of {max_count} other logs");
                 return Err(Problem::new(StatusCode::INSUFFICIENT_STORAGE, detail));
             }
         }
@@ -194,10 +208,25 @@ mod tests {
         let store = Arc::new(GapStore::open(Arc::new(disk.clone())));
         let requests = async {
             disk.set_sync_failure(true);
-            assert!(store.store_document(&create_document(1, 2)).await.is_err());
-            assert!(store.store_document(&create_document(1, 0)).await.is_ok());
+            assert!(
+                store
+                    .store_document(&create_document(1, 2), false)
+                    .await
+                    .is_err()
+            );
+            assert!(
+                store
+                    .store_document(&create_document(1, 0), false)
+                    .await
+                    .is_ok()
+            );
             disk.set_sync_failure(false);
-            assert!(store.store_document(&create_document(1, 2)).await.is_ok());
+            assert!(
+                store
+                    .store_document(&create_document(1, 2), false)
+                    .await
+                    .is_ok()
+            );
         };
         tokio::select! {
             () = requests => {}
@@ -206,16 +235,35 @@ mod tests {
         disk.lose_power();
         let store = GapStore::open(Arc::new(disk));
         for (log_id, gap_count) in [(1, 2), (2, 0)] {
-            let merged = store.merge_document(&create_document(log_id, 0), now);
+            let merged = store.merge_document(&create_document(log_id, 0), false, now);
             assert_eq!(merged.unwrap(), create_document(log_id, gap_count));
         }
+    }
+
+    #[test]
+    fn token_gets_a_slot_in_a_store_that_strangers_have_filled() {
+        let (store, now) = (GapStore::open(Arc::new(MemoryDisk::new(0))), Instant::now());
+        let add_log = |log_id, has_token| {
+            store
+                .merge_document(&create_document(log_id, 1), has_token, now)
+                .is_ok()
+        };
+        assert_eq!(
+            (0..200).filter(|&log_id| add_log(log_id, false)).count(),
+            MAX_LOG_COUNT
+        );
+        assert_eq!(
+            (200..400).filter(|&log_id| add_log(log_id, true)).count(),
+            MAX_LOG_COUNT
+        );
     }
 
     #[test]
     fn full_store_replaces_only_idle_logs() {
         let (store, now) = (GapStore::open(Arc::new(MemoryDisk::new(0))), Instant::now());
         let merge_document = |log_id, gap_count, elapsed| {
-            let merged = store.merge_document(&create_document(log_id, gap_count), now + elapsed);
+            let merged =
+                store.merge_document(&create_document(log_id, gap_count), false, now + elapsed);
             merged.ok().map(|document| document.gaps.len())
         };
         assert_eq!(merge_document(0, MAX_GAP_COUNT + 1, Duration::ZERO), None);

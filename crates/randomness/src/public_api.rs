@@ -17,8 +17,10 @@ use asterism_oprf::{
 use asterism_protocol::{Epoch, GAPS_PATH};
 use bytes::Bytes;
 use reqwest::header::{AUTHORIZATION, HeaderValue, WWW_AUTHENTICATE};
+use zeroize::Zeroizing;
 
 use crate::RandomnessConfig;
+use crate::admin::ReplicaSecret;
 use crate::admin::WatchedSecret;
 use crate::evaluator::{Evaluation, EvaluationError, Evaluator};
 use crate::gap_store::GapStore;
@@ -80,7 +82,10 @@ impl PublicApi {
                 let document = self.replica.get_keys_document()?;
                 return Ok(build_json_response(&document));
             }
-            (_, GAPS_PATH) => return self.gaps.handle_request(request).await,
+            (_, GAPS_PATH) => {
+                let has_token = self.has_token(&request, ReplicaSecret::derive_gap_token);
+                return self.gaps.handle_request(request, has_token).await;
+            }
             (_, "/v1/keys") => return Err(Problem::method_not_allowed("GET")),
             (_, path) => (path.strip_suffix("-merged")).map_or((path, false), |path| (path, true)),
         };
@@ -111,12 +116,20 @@ impl PublicApi {
         Ok(build_response(OCTET_STREAM, body))
     }
 
-    fn authenticate_relay(&self, request: &Request) -> Result<(), Problem> {
+    fn has_token(
+        &self,
+        request: &Request,
+        derive_token: fn(&ReplicaSecret) -> Zeroizing<String>,
+    ) -> bool {
         let header = request.headers().get(AUTHORIZATION);
         let token = header.and_then(|value| BearerToken::parse(value.as_bytes()));
         let expected = (self.secret.borrow().as_ref())
-            .map(|secret| BearerToken::new(secret.derive_forwarding_token().as_bytes()));
-        if expected.is_some() && token == expected {
+            .map(|secret| BearerToken::new(derive_token(secret).as_bytes()));
+        expected.is_some() && token == expected
+    }
+
+    fn authenticate_relay(&self, request: &Request) -> Result<(), Problem> {
+        if self.has_token(request, ReplicaSecret::derive_forwarding_token) {
             return Ok(());
         }
         let detail = "expected Authorization: Bearer <token> with this service's forwarding token";
