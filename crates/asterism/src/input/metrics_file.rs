@@ -125,6 +125,7 @@ impl MetricTable {
         }
         if let Some(aggregate) = self.aggregate {
             metric = metric.with_aggregate(aggregate)?;
+            validate_total_attribute(&metric, aggregate)?;
         }
         if self.compact {
             metric = metric.with_compact_layout()?;
@@ -143,6 +144,23 @@ impl MetricTable {
             .map_err(anyhow::Error::msg)?;
         Ok((metric, annotations))
     }
+}
+
+/// Refuses an enumeration that can hold no total. Clients would refuse each call, or silently report
+/// each total as the `fallback`.
+fn validate_total_attribute(metric: &Metric, aggregate: Aggregate) -> Result<()> {
+    let attribute = metric.attributes().last().expect("a metric has attributes");
+    let is_number = |label: &String| label.parse().is_ok_and(f64::is_finite);
+    let can_hold_total =
+        (attribute.values.as_ref()).is_none_or(|labels| labels.iter().any(is_number));
+    ensure!(
+        aggregate == Aggregate::Last || can_hold_total,
+        "the last attribute holds the total of aggregate {:?}, but none of the values of {:?} is a \
+         number; end attributes with one such as {{ name = \"total\", boundaries = [1, 5, 20] }}",
+        aggregate.as_str(),
+        attribute.name
+    );
+    Ok(())
 }
 
 /// Reads an RFC 3339 time, or a date as its start in UTC. Either may be quoted.
@@ -218,6 +236,24 @@ mod tests {
             let message = parse_metrics(&text).unwrap_err();
             assert!(message.contains(expected), "{message}");
         }
+    }
+
+    #[test]
+    fn aggregate_is_refused_if_its_last_attribute_can_hold_no_total() {
+        let parse_aggregate = |aggregate: &str, labels: &str| {
+            parse_metrics(&format!(
+                "[[metric]]\nname = 'm'\naggregate = '{aggregate}'\nattributes = [\n\
+                 {{ name = 'count', boundaries = [1, 5] }},\n\
+                 {{ name = 'engine', values = [{labels}, 'other'], fallback = 'other' }}]"
+            ))
+        };
+        for aggregate in ["count", "sum", "max"] {
+            let message = parse_aggregate(aggregate, "'maps', 'inf'").unwrap_err();
+            let expected = "none of the values of \"engine\" is a number";
+            assert!(message.contains(expected), "{message}");
+            parse_aggregate(aggregate, "'0', '1'").unwrap();
+        }
+        parse_aggregate("last", "'maps'").unwrap();
     }
 
     #[test]
