@@ -71,7 +71,8 @@ fn check_metric(metric: &Metric, configuration: &EpochConfiguration) -> Option<S
     (!configuration.metric_ids.contains(&id)).then(|| {
         format!(
             "the cluster has no metric {name} with this definition; register it with `asterism \
-             metrics apply`, and allow the relays their max_delay to list it"
+             metrics apply`, under a new name if the definition has changed, and allow the relays \
+             their max_delay to list it"
         )
     })
 }
