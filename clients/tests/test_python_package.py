@@ -45,3 +45,17 @@ def test_python_package_has_valid_types(get_project: Callable[[str], Project], t
     shutil.copytree(package, tmp_path / package.name)
     arguments = ["--strict", "--follow-imports", "silent", f"{package.name}/__init__.py"]
     assert "no issues found" in run_command("mypy", *arguments, directory=tmp_path)
+
+
+def test_python_status_prints_the_fields_of_its_measurements(get_project: Callable[[str], Project]) -> None:
+    project = get_project("python")
+    program = """
+from asterism_client import Client
+from metrics import DEFINITIONS, Metrics
+
+client = Client.open_for_test(DEFINITIONS)
+Metrics(client).add_searches(engine="maps", amount=3)
+print(repr(client.get_status()))
+"""
+    output = project.run_command(*project.build_program(program, TESTS_DIRECTORY / "example.toml"))
+    assert "metric_name=searches, values=['maps', '[2,5)'], count=1, aggregate_value=3.0" in output

@@ -26,6 +26,10 @@ _logger = logging.getLogger(__name__)
 _Parameters = ParamSpec("_Parameters")
 _Result = TypeVar("_Result")
 
+# UniFFI writes the fields only in `__str__`, but lists and failed assertions use `__repr__`.
+for _record_type in (ClientEvent, ClientStatus, ListedMeasurement):
+    _record_type.__repr__ = _record_type.__str__  # type: ignore[assignment]
+
 
 class ClientError(Exception):
     """A call failed. No message contains a measured value.
