@@ -8,8 +8,9 @@ import { createElement, getElement, updateContent } from "./dom.js";
 export function updateNextSteps(view) {
   getElement("next-steps").hidden = !view;
   if (!view) return;
-  const { name, attributes, threshold } = view.metric;
+  const { name, attributes, threshold, aggregate } = view.metric;
   const columns = ["client_id", ...attributes.map(({ name }) => name)].join(", ");
+  const totalsNote = aggregate ? " Clients report a total only after its period has ended." : "";
   const steps = [
     ["Register your own metrics.", "asterism metrics apply --directory DIRECTORY metrics.toml"],
     [
@@ -17,7 +18,7 @@ export function updateNextSteps(view) {
       `asterism submit --directory DIRECTORY --metric ${name} reports.csv`,
     ],
     [
-      `Watch this page. A value appears once ${threshold} clients have reported it, through relays within 10 minutes.`,
+      `Watch this page. A value appears once ${threshold} clients have reported it, through relays within 10 minutes.${totalsNote}`,
     ],
   ];
   const items = steps.map(([text, command]) =>

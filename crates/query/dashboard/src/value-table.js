@@ -135,7 +135,7 @@ function listDefinitions({ metric, route }, page) {
     !parent &&
       revealed.clients > 0 &&
       (isSingle
-        ? "Each client counts once, with its first answer of the epoch."
+        ? `Each client counts once, with its ${metric.aggregate ? "total of the period" : "first answer of the epoch"}.`
         : "A client that changed its answer counts in each of its rows."),
     page.values.some((row) => row.distinct_clients) &&
       "Clients are the bounds of the distinct clients. The order and the bars follow the row sum.",
