@@ -81,3 +81,13 @@ A lying replica can mark an epoch, which is less than its power to refuse every 
 - **A wait and a mark for a missing replica.** With two replicas, a restart of a majority needs both. No rule can avoid that while one alone may store a gap.
 - **A false mark.** A majority that restarts together while `status` lists `report_log_gap` is marked although its disks are current, since the copies of that instant have the same bytes. A gap whose writer has ended lasts until the close, so this holds for the rest of the epoch.
   Recording that the writer has ended would shorten that. It needs the writer's identity in each record, and an order between that change and rule 1.
+
+## Random runs
+
+Of 1,620 new seeds at three commits, 780 of them with relays, 10 failed. Five were the false marks above and a [relay's journal](../crates/spool/src/data/directory.rs) that a failed fsync had left in the cache. These remain:
+
+| Seeds | Finding |
+|---|---|
+| `--relays --store-outages` 20000447 at `2ffffaab`, 21000127 at `15726c3b` | Three relays return together from snapshots of at most 1 s, and an upload of that time is lost without a mark. That is a limit of the fault model, which the check does not excuse. |
+| `--store-outages` 22000279 at `7928018d` | A gap probably opens while a majority is down, which then marks the epoch. The check expects that only for a gap from before their end. |
+| `--store-outages` 22000250, `--relays --store-outages` 22000196, both at `7928018d` | A false mark, and an intact relay that reports a loss. Neither is diagnosed. |
