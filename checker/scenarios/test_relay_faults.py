@@ -214,6 +214,7 @@ def test_full_spool_refuses_uploads_and_evicts_nothing(create_scenario):
         return uploader.post_upload(url, uploader.encrypt_reports(reports), reports).status == 503
 
     wait_until(lambda: all(map(is_refused, cluster.endpoints.relay_urls)), "every relay refuses uploads")
+    assert cluster.sum_relay_series('refusals_total{reason="full"}') > 0
     time.sleep(5)
     for relay in cluster.relays.values():
         assert sum(len(content) for _, content in relay.read_files()) < 4 << 20

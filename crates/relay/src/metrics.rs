@@ -123,6 +123,8 @@ impl Collector for StateMetrics {
                     mixing.configurations.cache.lock().conflict_count(),
                 ),
             ]);
+            let help = "Requests and health checks that the spool has refused with status 503";
+            encode_metric(&mut encoder, "refusals", help, &mixing.refusals)?;
         }
         for (name, help, value) in gauges {
             encode_metric(&mut encoder, name, help, &ConstGauge::new(value as i64))?;

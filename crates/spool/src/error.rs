@@ -54,6 +54,29 @@ pub enum Refusal {
     /// Too many uploads wait for the disk.
     #[error("the relay is overloaded")]
     Overloaded,
+    /// Two neighbors confirm their uploads much sooner.
+    #[error("uploads wait much longer at this relay than at its neighbors")]
+    SlowerThanNeighbors,
+}
+
+impl Refusal {
+    /// Returns the value of the label `reason` in the relay's metrics.
+    pub fn to_label(self) -> &'static str {
+        match self {
+            Self::EpochClosing(_)
+            | Self::EpochNotStarted(_)
+            | Self::UnknownEpoch(_)
+            | Self::UnknownKey(_)
+            | Self::EpochStopped(_) => "epoch",
+            Self::NoClusterState | Self::NotMember => "membership",
+            Self::Full => "full",
+            Self::NoPeer => "no_peer",
+            Self::Disk(_) => "disk",
+            Self::SlowDisk => "slow_disk",
+            Self::Overloaded => "queue",
+            Self::SlowerThanNeighbors => "slower_than_neighbors",
+        }
+    }
 }
 
 /// Why a relay refused the request of a peer.

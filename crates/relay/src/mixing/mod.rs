@@ -18,6 +18,7 @@ use asterism_spool::{PeerError, Refusal, Spool};
 use asterism_storage::{OsDisk, StorageError};
 use bytes::Bytes;
 use parking_lot::Mutex;
+use prometheus_client::metrics::{counter::Counter, family::Family};
 use tokio_util::sync::CancellationToken;
 
 use self::configuration_store::{ConfigurationStore, read_clocks};
@@ -30,6 +31,8 @@ use crate::{MixingConfig, RelayError};
 pub(crate) struct Mixing {
     pub spool: Spool,
     pub configurations: Arc<ConfigurationStore>,
+    /// The requests and health checks that the spool has refused with 503, by `reason`.
+    pub refusals: Family<[(&'static str, &'static str); 1], Counter>,
     environment: Arc<RelayEnvironment>,
     /// `version` and `is_synchronized` of the latest directive.
     committed_state: Mutex<Option<(u64, bool)>>,
@@ -56,6 +59,7 @@ impl Mixing {
         Ok(Self {
             configurations: ConfigurationStore::load(disk.clone(), settings.max_delay)?.into(),
             spool: Spool::start(settings, disk, environment.clone(), shutdown)?,
+            refusals: Family::default(),
             environment,
             committed_state: Mutex::default(),
             zone: config.zone,
@@ -96,7 +100,7 @@ impl Mixing {
             });
         let gateway_health = &self.environment.gateways.health;
         let (epoch, documents) = result.map_err(|fault| gateway_health.append_failure(fault))?;
-        (self.spool.check_admission(epoch)).map_err(|refusal| self.describe_refusal(refusal))?;
+        (self.spool.check_admission(epoch)).map_err(|refusal| self.record_refusal(refusal))?;
         Ok(documents)
     }
 
@@ -111,7 +115,7 @@ impl Mixing {
         let (status, problem_type) = match refusal {
             Refusal::EpochClosing(_) => (StatusCode::GONE, ProblemType::EpochClosed),
             Refusal::EpochNotStarted(_) => (StatusCode::TOO_EARLY, ProblemType::EpochNotStarted),
-            _ => return mark_as_refusal(build_unavailable(self.describe_refusal(refusal))),
+            _ => return mark_as_refusal(build_unavailable(self.record_refusal(refusal))),
         };
         Problem::new(status, refusal.to_string()).with_type(problem_type.as_uri())
     }
@@ -144,7 +148,12 @@ impl Mixing {
         }
     }
 
-    fn describe_refusal(&self, refusal: Refusal) -> String {
+    /// Counts `refusal`, and returns its description.
+    fn record_refusal(&self, refusal: Refusal) -> String {
+        (self
+            .refusals
+            .get_or_create(&[("reason", refusal.to_label())]))
+        .inc();
         let RelayEnvironment { peers, gateways } = &*self.environment;
         match refusal {
             Refusal::NoPeer => peers.health.append_failure(refusal),

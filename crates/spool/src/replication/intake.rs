@@ -86,8 +86,11 @@ impl Intake {
             .filter_map(|writer| writer.queue.front());
         let is_too_old =
             oldest_uploads.any(|(_, arrival_ms)| now_ms - arrival_ms >= MAX_QUEUE_AGE_MS);
-        match is_too_old || self.shedder.is_refusing(now_ms) {
-            true => Err(Refusal::Overloaded),
+        if is_too_old {
+            return Err(Refusal::Overloaded);
+        }
+        match self.shedder.is_refusing(now_ms) {
+            true => Err(Refusal::SlowerThanNeighbors),
             false => Ok(()),
         }
     }

@@ -61,7 +61,9 @@ impl Load {
                     Some(Ok(())) => outcome.waits_ms.push(world.now_ms - start_ms),
                     Some(Err(UploadFailure::Unknown)) => outcome.unknown_count += 1,
                     Some(Err(UploadFailure::Refused(refusal))) => {
-                        assert_eq!(*refusal, Refusal::Overloaded);
+                        assert!(
+                            [Refusal::Overloaded, Refusal::SlowerThanNeighbors].contains(refusal)
+                        );
                         *outcome.refusal_counts.entry(index).or_default() += 1
                     }
                 }
