@@ -143,3 +143,33 @@ The simulators were short of time too: their preparation took 126 of 130 s, and 
 The servers used 112 µs per report: relays 26, replicas 63 and nodes 23. So for `catalog` the evaluations are over half of the cost, and [two fifths of them are padding](schedules.md#evaluations).
 
 **The rebuild.** All nine nodes were then erased. From the start of `recover`, the three epochs were readable after 101 s, and verified again. The nodes used 984 CPU-seconds, and at most 3.7 GB each with a memory budget of 8 GiB.
+
+### Commit 361755d2
+
+The relays now [shed load later at a distance, leave a slow peer sooner and queue more](regions.md). One run, which verified without a mark. Its simulators had 6 cores, and its relays' VMs lost less time to their hosts (5% against 9%), so not all of the gain is the change's.
+**99% of the reports were confirmed after 120 s and counted after 134 s, against the limit of 136.5 s.** The last was confirmed after 216 s, and the repeats left the relays within 400 s.
+
+| Phase | Machines | Half, 90%, last, in s | Limit | Computing | Sending | Disk | Stolen | Waiting | Waiting for | Why the last was last |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Evaluate | 12 replicas | 119, 120, 120 | 120 | 25% | 3% | 0% | 6% | 66% | Arrivals | No tail |
+| Store | 15 relays | 120, 120, 120 | 120.1 | | | | | | Arrivals | No tail |
+| Deliver | 15 relays | 134, 134, 134 | 136 | 4% | 15% | 1% | 5% | 75% | The mixing delay | No tail |
+| Log and commit | 9 nodes | 133, 134, 134 | 136.5 | 7% | 7% | 0% | 4% | 82% | Deliveries | No tail |
+
+| Confirmation, in ms | Median | p99 of region a's clients | Region b's | Region c's |
+|---|---|---|---|---|
+| The first 10 s | 377 | 641 | 1,029 | 958 |
+| 20 to 30 s, before the loss | 226 | 280 | 516 | 485 |
+| 2 to 12 s after the loss | 367 | 2,796 | 67,371 | 156,107 |
+| 12 to 32 s after it, while DNS still names the dead relays | 260 and 232 | 890 | 679 | 4,014 |
+| 62 to 72 s after it | 231 | 474 | 371 | 1,051 |
+| 72 to 82 s after it | 225 | 374 | 411 | 810 |
+
+Each p99 is that of the region's worst simulator. The servers used 90 µs per report: relays 20, replicas 55 and nodes 15.
+
+### What stands in the way
+
+- **The seconds after a region's loss.** Every relay whose copies went to that region must notice it and change its peer. The relays refused 36,000 requests in those 10 s, and next to none otherwise. A client that three relays refuse waits 30 to 150 s.
+- **The lost region's clients** stay near the target of 1 s. Their four round trips of 120 ms to the next region, and its relay's 80 ms to a peer, are 560 ms.
+- The first 10 s are slower everywhere. That was not diagnosed.
+- Not run: a small cluster on the same processors for the cost per report, a higher rate, the production delay, and the time until a value appears. The relays' backlog stayed below 20 s of traffic.
