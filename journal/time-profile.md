@@ -146,7 +146,7 @@ The servers used 112 µs per report: relays 26, replicas 63 and nodes 23. So for
 
 ### Commit 361755d2
 
-The relays now [shed load later at a distance, leave a slow peer sooner and queue more](regions.md). One run, which verified without a mark. Its simulators had 6 cores, and its relays' VMs lost less time to their hosts (5% against 9%), so not all of the gain is the change's.
+The relays now [shed load later at a distance, leave a slow peer sooner and queue more](packet-loss.md). One run, which verified without a mark. Its simulators had 6 cores, and its relays' VMs lost less time to their hosts (5% against 9%), so not all of the gain is the change's.
 **99% of the reports were confirmed after 120 s and counted after 134 s, against the limit of 136.5 s.** The last was confirmed after 216 s, and the repeats left the relays within 400 s.
 
 | Phase | Machines | Half, 90%, last, in s | Limit | Computing | Sending | Disk | Stolen | Waiting | Waiting for | Why the last was last |
