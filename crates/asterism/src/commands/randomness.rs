@@ -197,7 +197,7 @@ fn create_service(arguments: &InitArguments) -> Result<()> {
         )
     })?;
     print_line(format_args!(
-        "Created a randomness service. {} has no secret;\nthe cluster's operator passes it to `asterism init --randomness-service`.",
+        "Created a randomness service. Send {} only to the cluster's operator,\nwho passes it to `asterism init --randomness-service`.",
         directory.join(layout::RANDOMNESS_SERVICE_FILE).display()
     ))
 }
