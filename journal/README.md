@@ -17,6 +17,11 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 - [Compact reports](compact-reports.md)
 - [The configuration has a summary of the metric list](metric-list-summary.md)
 - [A trend across the versions of a metric](metric-versions.md)
+- [Several attribute orders](attribute-orders.md)
+- [The padding of evaluations](evaluation-padding.md)
+- [The order of the AVX2 ladder step](ladder-schedule.md)
+- [Anonymous session tokens](enrollment.md)
+- [One share per credential](credential-shares.md)
 
 ## Clients
 
@@ -47,7 +52,9 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 - [The relay's cost per session](relay-cost.md)
 - [The sessions of relays and replicas on the fast path](client-path.md)
 - [Copies between relays at any distance](pipelined-replication.md)
+- [Confirmations while a region fails](silent-successor.md)
 - [Pipelined deliveries](pipelined-deliveries.md)
+- [A flood across restarts, and its repeats](flood-repeats.md)
 - [Regions on one machine, and near relays](regions.md)
 - [Confirmations under packet loss](packet-loss.md)
 - [One departure schedule per segment](departure-schedule.md)
@@ -108,10 +115,13 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 - [Gaps that old copies forget](forgotten-gaps.md)
 - [The metadata in the report log](logged-facts.md)
 - [Rebuilding an epoch from the report log](rebuild.md)
+- [The memory of a rebuild](rebuild-memory.md)
 - [Three known issues that are limits](limits-of-disks-and-clocks.md)
 - [Serving only the last release, and opening all of them](oldest-peer.md)
 - [Moving shards by load](elasticity.md)
 - [Waking a node once per tick](event-batching.md)
+- [The nodes' remaining cost against their floor](node-floor.md)
+- [The nodes at two sizes](node-scaling.md)
 
 ## Counting and storage
 
@@ -173,6 +183,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 
 ### Clients and `submit`
 
+- [A report that had counted was announced as dropped](unconfirmed-reports.md)
 - [Flushes with a timeout never left a hanging server](aborted-flush-keeps-a-hanging-server.md)
 - [Without relays, the delays of one metric's reports added up](accumulating-delays.md)
 - [A byte order mark made a second client](byte-order-mark-in-a-client-id.md)

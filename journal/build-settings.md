@@ -23,4 +23,4 @@ Thin LTO with one unit gains 4 to 5% in the quiet pairs. Fat LTO gained 7% in it
 `cargo install` cannot use a profile without a stored one for each compiler version, so it could only be an optional script: `experiments/build-with-profiles.sh`. It has no figure, because its last build fails.
 
 - The benchmark kills its servers, so they must map their counters to a file. `llvm-profdata` calls such files truncated unless value profiling is off, which gives up the promotion of indirect calls.
-- With the merged profile, Rust 1.95.0 (LLVM 22.1.2) crashes in the constant hoisting pass while it links the binary of commit 5bda4ac5. That was one attempt, with thin LTO and 16 codegen units. Disabling that pass was not tried.
+- With the merged profile, Rust 1.95.0 (LLVM 22.1.2) crashes in the constant hoisting pass while it links the binary of commit 5bda4ac5. It also crashes on 4e64663c with `-disable-constant-hoisting`. Both attempts had thin LTO and 16 codegen units.

@@ -81,5 +81,5 @@ Wrong guess: the first runs gave 63% for `girasol` and 59% for `deep`, which sug
 An enumerated `girasol` report still costs 285 bytes of envelope on each of three hops, including one padding envelope in 26. Of the 272 bytes, 192 are keys, tags, `y` and MACs, and 30 are padded text. The TLS handshake with ML-KEM
 is about 140 bytes per report. In `deep`, the 8 evaluations are 1,024 bytes.
 
-The `catalog` needs about 6 evaluations per report, but a client pads the requests of its three schedules to one size, which makes 11. Padding each to a fixed ratio that follows from the built-in metrics would
-hide as much. A client uploads 171 kB a week, of which the evaluations are 61 kB.
+The `catalog` needs about 6 evaluations per report, but a client pads the requests of its three schedules to one size, which makes 11. We guessed that a fixed ratio would
+hide as much, but [it does not](evaluation-padding.md). A client uploads 171 kB a week, of which the evaluations are 61 kB.

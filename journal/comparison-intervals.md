@@ -69,4 +69,4 @@ The example `large_results` with `--page-count 200000` published 1,001,001 rows 
 | `series` with 5 groups, and with 11, three runs | 390 to 423 ms, 758 to 1,720 ms |
 
 The groups of `series` were scanned one after the other in that run. Four at a time, in a later run on the same busy cores, they took 570 to 611 ms and 1,094 to 1,234 ms, and `compare` 177 to 301 ms.
-So concurrency showed no gain there, and many groups exceed 1 s. One scan that fills every group would remove that, and is not built.
+So concurrency showed no gain there, and many groups exceed 1 s. One scan now [fills every group](attribute-orders.md#speed).

@@ -89,3 +89,8 @@ Two defects in the new setup affected Constellation, and were fixed:
 That round was repeated for both sides; Asterism's unpaired run gave 17,172 reports per CPU-second. Full-size trials before the series gave
 Constellation 2,280 for `girasol` and 1,123 for `deep`, its best runs, and Asterism 79aad37 16,845 for `girasol` at 20,000/s. The VM's speed
 drifted: `star-randsrv` went from 526 to 690 µs per `deep` report in 30 minutes. Asterism's worst runs are 7.0 and 5.1 times Constellation's best.
+
+## Release 0.4
+
+[The results](../docs/comparison.md) are 8.3 and 6.7, against 7.4 and 6.3 for release 0.3.0, which took 16,142 and 6,053 reports per CPU-second where Constellation took 2,167 and 967.
+The driver was written again, the runs are half as large, and the processor differs, so the rise is not the code's gain alone. Constellation reached 12,400 to 15,200 `girasol` reports/s, and 8,800 to 9,200 of `deep`.

@@ -74,13 +74,35 @@ Three cores cannot saturate four nodes, so these runs compare the CPU time of th
 | The same at 20,000 reports/s, verified | 0.118, 0.117, 0.116 | 0.064, 0.106, 0.060, 0.110 | 7% | 20 s |
 | `hot` in direct batches to the first three collectors, 30,000 reports/s, in an epoch that release 0.3.1 created | 0.118, 0.112, 0.112 | 0.097, 0.107, 0.086, 0.077 | 11% | 20 s |
 
-**No run shows the target of 80% of the proportional gain.** At these rates, a node's fixed cost of about 0.035 cores is 30 to 40% of its total, and an added node does not divide it.
-Without that estimate, the first row gains about 40%. In the third, the new collector had no reports, and the busiest node leads three shards, so a leader costs more than 1.4 followers there. A saturated cluster is unmeasured.
+**None of these runs shows the target of 80% of the proportional gain.** At these rates, a node's fixed cost of about 0.035 cores is 30 to 40% of its total, and an added node does not divide it.
+Without that estimate, the first row gains about 40%. In the third, the new collector had no reports, and the busiest node leads three shards, so a leader costs more than 1.4 followers there.
 
 In the first run, the new collector had a quarter of the reports within 10 s. In the second, the collectors got 11, 39, 11 and 39%, presumably because large and small deliveries alternated in step with the relays' rotation.
 Each round of that rotation now starts one collector later, which has not been measured.
 
 The last two runs counted exactly and without a mark. Their slowest acknowledgements after the addition took 214 and 95 ms.
+
+## Saturated nodes
+
+A CPU quota makes the nodes the bottleneck on a small machine. The cost per report falls while an epoch warms up, so the gain is against a second run with the same seed and three nodes, over the same range of reports.
+Each row is one such pair on 4 cores of a busy Intel VM, with the data in tmpfs and without a report log. All four runs were verified.
+
+```sh
+python3 experiments/saturated_nodes.py --cores 0.2 --add-after-s 10 --no-report-log --init-argument=--relays=0 -- \
+    --reports 20000000 --batch-size 1000 --connections 12 --randomness keyed-hash --threads 2 --seed 6 --json
+python3 experiments/saturated_nodes.py --cores 0.09 --add-after-s 10 --no-report-log -- --path mixing --reports 2800000 --rate 32000 --threads 2 --seed 7
+```
+
+| `girasol` | Reports/s on three nodes | On four | Gain | Of the proportional 33% | Last move after | Slowest acknowledgement (three nodes) |
+|---|---|---|---|---|---|---|
+| Direct batches, reports 13 to 19.5 million. The runs were consecutive. | 163,000 | 231,000 | 42% | Over 100% | About 40 s | 1,098 ms (1,083) |
+| Through relays, about the second half. The runs were simultaneous. | 21,000 | 27,500 | 31% | 93% | 37 s | 149 ms (160), from a relay |
+
+**Both meet the target** of 80% within 10 minutes, without an acknowledgement above 2 s. No change was needed. The first row's excess is probably the machine's drift, and the retries at the absent fourth collector in the run with three.
+Both made four moves with data and three of leaderships. A shard had at most about 100 MB, so these runs do not test the time of a large download.
+
+A first run of direct batches had a quota of 0.08 cores and a report log. Its slowest acknowledgement took **5.9 s**, while no collector's exceeded 1.9 s without the fourth node, and its rate fell back to that of three nodes during the moves.
+We assume that the download and the replay of a shard then take most of the new node's quota. With 0.3 cores, the slowest after the addition took 961 ms.
 
 ## Limits
 

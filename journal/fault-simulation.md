@@ -79,3 +79,26 @@ A seed costs about 3 CPU-seconds, and 7 to 9 with relays. Each sweep used new se
 | 60352 | Four consecutive timeouts delayed one file | One of them is removed in `5e5fdc6` |
 | 71077 | A metadata replica was added and removed on a full disk, and the node confirmed a deletion before it had removed that replica's files. The first guess, an abandoned download, was wrong. | Fixed in `e6947fa` |
 | 85662 | A count fell from 58 clients to 57, at 62 reports both times | **Open.** A disk was restored, and its witnesses crashed, about 2 s after a membership change. The log suggests that the restored node and a lagging one then elected a leader without the last committed entries. |
+
+## The sweeps of release 0.4
+
+The profile of a seed is flat: the production code's messages, logs and stores take most of it.
+
+| Change | CPU time per seed without relays |
+|---|---|
+| Before | 2.42 s, the mean of 920 seeds on a shared machine |
+| The simulated disk compares paths as bytes | 2.24 s, of 220 other seeds. Parsing paths had been a sixth of the samples. |
+| Thin LTO and 16 codegen units | 3% and 17% less in two runs of 8 seeds, and no gain in one with relays. It gives up the incremental build, so it was not kept. |
+
+17,150 new seeds ran on eight builds while the fixes were made, 3,980 of them with relays. The last build passed all of its 1,790. The check excused 9 unwitnessed losses, all on two earlier builds. 18 seeds failed:
+
+| Seeds | Cause |
+|---|---|
+| 2 | [False marks](forgotten-gaps.md#random-runs) for a peer that got its replica after a restart |
+| 1 | A loss: a close did not wait for the uploads of a gap |
+| 4 | The first version of that wait never ended |
+| 2 | A relay reported a backlog for good after a close |
+| 1 | [Frequent closes delayed `check-stop`](gaps-in-the-requested-scrub.md) |
+| 4 | The check did not recognize a stated limit: a `recover` after a fork, its marks, a zone that the cluster had reported, and [a fault during a backlog](relay-simulation.md#a-late-delivery-after-two-faults) |
+| 1 | A replay repeated its assignment to a node that sent pings but received nothing, and reads waited for the whole partition. Only a node that hears the coordinator gets one now: `rebuild_does_not_wait_for_a_node_that_receives_nothing`. |
+| 3 | A delivery exceeded the check's margin by up to 2.2 s. These still fail. |

@@ -84,10 +84,25 @@ A lying replica can mark an epoch, which is less than its power to refuse every 
 
 ## Random runs
 
-Of 1,620 new seeds at three commits, 780 of them with relays, 10 failed. Five were the false marks above and a [relay's journal](../crates/spool/src/data/directory.rs) that a failed fsync had left in the cache. These remain:
+Of 1,620 new seeds at three commits, 780 of them with relays, 10 failed. Five were the false marks above and a [relay's journal](../crates/spool/src/data/directory.rs) that a failed fsync had left in the cache. The others:
 
 | Seeds | Finding |
 |---|---|
-| `--relays --store-outages` 20000447 at `2ffffaab`, 21000127 at `15726c3b` | Three relays return together from snapshots of at most 1 s, and an upload of that time is lost without a mark. That is a limit of the fault model, which the check does not excuse. |
-| `--store-outages` 22000279 at `7928018d` | A gap probably opens while a majority is down, which then marks the epoch. The check expects that only for a gap from before their end. |
-| `--store-outages` 22000250, `--relays --store-outages` 22000196, both at `7928018d` | A false mark, and an intact relay that reports a loss. Neither is diagnosed. |
+| `--relays --store-outages` 20000447 at `2ffffaab`, 21000127 at `15726c3b` | Three relays return together from snapshots of at most 1 s. [No fix exists](relay-limits.md#three-relays-return-from-snapshots-at-once). |
+| `--store-outages` 22000279 at `7928018d` | A gap opens while a majority is down. Their disks could be copies of a later time, so the mark is right. The check had expected it only for a gap from before their end. |
+| `--store-outages` 22000250 at `7928018d` | A false mark. A full disk kept a restarted node in its quarantine until the next epoch had a gap, and an epoch that its first metadata lacked counted as one with an old gap. Rule 2 already covers an epoch that the metadata has forgotten. Test: `gap_of_an_epoch_that_is_created_after_a_restart_marks_nothing`. |
+| `--relays --store-outages` 22000196 at `7928018d` | [A restart without a witness](relay-rollback-without-a-boot.md): one neighbor was down, the other lost its disk, and every collector restarted. The check now recognizes that. |
+| `--store-outages` 40003995, after `50ba122d` | A false mark. Two of five nodes restarted, and a new node became a voter before they had read the metadata. It had no replica at its first answer, and so counted as a third disk that may have forgotten entries. Test: `node_that_joins_during_the_restart_of_a_minority_marks_nothing`. |
+| `--store-outages` 40005148, the same build | A false mark of an epoch that was created after all nodes had restarted, so that no peer had its replica at the first answer. A first fix of the row above, by the members that the disk knew, missed this. One rule covers both: a peer that is a voter with entries and outside its quarantine has forgotten nothing. Test: `peers_that_have_created_an_epoch_since_their_restart_mark_nothing`. |
+| `--relays --store-outages` 40004659, the same build | An epoch closed while a relay's last verdict was provisional. It waited for a final one until its next start, reported `relay_backlog`, and left all files to its peers. Test: `close_after_provisional_verdicts_leaves_no_relay_lagging`. |
+| `--store-outages` 40006350, the same build | An avoidable loss, which the open gap should have marked; the run ended before the check read that. An epoch was rebuilt during an outage, and closed as soon as the store returned, while its collectors still uploaded their backlogs. The last replay now waits for every such node that is up: `close_of_a_rebuilt_epoch_waits_for_the_reports_of_its_gap`. The run also removed a node in the 3 s before it would have closed its gap, which then lasted until the close: `removed_node_closes_its_gap_first`. |
+| `--store-outages` 40009525 and 40009942, with that wait | The close waited for good. A last object that had found the close marker was never released, and yet kept its stream's gap open. It no longer does, and the close waits only for a backlog or for a gap that is about to close: `object_that_finds_the_close_marker_keeps_no_gap_open`. |
+| 40012322 at `4f744453` | A `recover` more than 8 epochs after the loss marks the epochs that are too old to get shards, although the log is complete. Skipping them was tried, and left a real loss under a replaced key unmarked in `uploads_under_a_key_that_only_the_lost_nodes_had_are_marked`. The mark stays: no node ran in those epochs. |
+
+The check used to excuse a mark beside a gap once any node had lost data, which could hide such marks. It now needs a majority of nodes that are starting or have lost data.
+
+Two finds of reviews:
+
+- After a loss of all nodes during an outage, the epoch after `recover` was marked too, because the lost nodes might have given its key to the relays. A relay that serves a replaced key reports that, with or without an outage, so the guess is gone.
+  Tests: `loss_of_all_nodes_during_an_outage_marks_no_future_epoch` and `uploads_under_a_lost_key_are_marked_if_their_epoch_starts_after_the_recovery`.
+- The record of an epoch that old copies had skipped was closed at once, and no relay was expected to have files of it. Its deletion now waits for every relay. Test: `deletion_of_a_skipped_epoch_waits_for_every_relay`.

@@ -61,3 +61,15 @@ The client now reads the system's certificate files.
 so the optimizer had removed everything after the store's opening. With `flock` the library has 4.5 MB, and bionic's symbol lists have all its 141 imports. It lacks the NDK's start files, and was not loaded.
 
 CI does not repeat this build, because conda-forge has Android's standard library only for a Rust that is older than the project's.
+
+## Cost
+
+Measured before the client had session tokens.
+These are release builds on x86-64 Linux, with 195 metrics. The times are from three runs of 10,000 calls, on a shared 32-core VM.
+
+| | Python | Kotlin |
+|---|---|---|
+| Package, with its native library of 5.8 MB | 2.5 MB | 3.3 MB |
+| Loading the library, once | 30 ms | 250 ms |
+| The constructor | 5 ms | 6 ms |
+| `add`, median and 99th percentile | 46 and 83 µs | 25 and 195 µs before the JIT compiler has run, then 8 and 34 µs |

@@ -96,7 +96,7 @@ Cycles per ladder step, for all lanes. Intel ran at 2.73 GHz with 512-bit instru
 
 With IFMA, 370 of the operations are the halves of limb products, so nothing but fewer field operations would gain much. On Zen 3 the compiled step also has about 700 loads, stores and
 register copies, since an FMA overwrites an operand and there are 16 registers. With an unlimited window, the model needs 372 cycles for those instructions. Hand-scheduled
-assembly might gain 10 to 20%, but the interval analysis could no longer run the production formulas.
+assembly might gain 10 to 20%, but the interval analysis could no longer run the production formulas. A [generated order with a proof](ladder-schedule.md) later removed that objection.
 
 An OPRF element costs 1.3 times an X25519 in a batch of 384. The difference is its square root, the check's sums, and about 100 µs per batch. A relay merges up to 12
 sessions, or about 200 elements of `girasol`. By calculation, empty lanes are then 2% of the work, and the fixed cost 8%.

@@ -28,6 +28,21 @@ The relay now lowers the timeout's margin from 200 to 50 ms, which needs Linux 6
 
 The three variants alternated on a busy machine, and every run verified. More connections without the lower timeout gave 1,139 ms in one run. With a margin of 20 ms and without the last change, one run had refusals and 2,090 ms.
 
+## Pacing
+
+A connection carries one commit at a time, so BBR measures one commit per round trip, and paces the next over most of a round trip. No socket option raises that rate.
+But a change of the algorithm to Reno and back restarts BBR with the window that it had, and the startup phase sends that window in a third of a round trip. The pool now does so before each request of 8 KiB to 2 MiB to a distant server.
+
+These are the uploads' times with `--regions 150,150,150 --geographic-dns --workload hot` for 20 s, in one verified run each of the same binary.
+
+| Load | Without the restart: p50, p99 in ms | With it |
+|---|---|---|
+| 60,000 reports/s, which nearly fills the 4 cores | 257, 423 | 204, 279 |
+| 30,000 reports/s with 1% loss | 383, 777 | 346, 697 |
+
+**With loss, the whole confirmation has a p99 of 728 ms, and still misses its target of 500.** The median is now two round trips, because most commits lose a packet. The p99 is a lost retransmission.
+A second request after 1.25 round trips would cost half as many bytes again, for a computed p99 of 540 ms, so it was not built.
+
 ## Slow machines
 
 In the [run at full size](time-profile.md), relays refused 5% of the requests while their cores were idle. Some virtual machines lost up to half of their time to their hosts. The counters showed two patterns, from which we inferred these causes:

@@ -52,3 +52,22 @@ The relays were restarted with their clocks 18 hours ahead, and then delivered t
 
 Those are the uploads of about 33 sessions, and the relays had closed exactly 33 idle connections. The likely cause is in the simulator, and [was fixed later](simulator-repeats.md): a session keeps its connection to the relay while it
 waits for the replicas, and does not notice that the relay has closed it. Its upload then has an unknown outcome, and the retry is a repeat.
+
+## Summary for release 0.3.0
+
+Ten single-core servers, with one of each kind down, confirmed **90,000 reports/s** for 20 minutes of an epoch's first day, with the production delay and quotas.
+In both runs, all 108 million reports counted exactly once. **There is no headroom:** refusals delayed a few sessions, under 0.1%, by up to 5 minutes.
+
+| | Commit `0a8c9dc` | Commit `96a8c22` |
+|---|---|---|
+| Confirmation p50, p99 in ms | 74, 2,419 | 49, 263 |
+| Session p50, p99 in ms | 105, 2,486 | 86, 454 |
+| Cores used by the busiest relay, replica and node | 0.86, 0.82, 0.57 | 0.85, 0.91, 0.47 |
+| Highest RSS of each kind in MiB | 632, 53, 1,311 | 438, 56, 1,416 |
+| Highest disk use of a relay and a node in GiB | 7.7, 5.5 | 6.9, 5.1 |
+
+Of 4 relays, 3 replicas and 3 nodes, each was pinned to one core of its own AMD EPYC VM (family 26, AVX-512 IFMA). Device interrupts and
+the network's user-space tunnels ran on further cores. Six machines ran [the simulator](../docs/simulator.md#several-machines), and each latency is that of the worst one.
+
+The runs differ mainly in their VMs: in the first, a host slowed one relay. Its counts were complete 484 s after the last confirmation. In the second, 810 reports then still waited in the relays'
+17-hour delay for repeats, so the relays were restarted with their clocks ahead.

@@ -48,6 +48,22 @@ The rates are from 30% to 95% of the backlog, and in parentheses from the first 
 **The rate at 150 ms is 53% of that at 2 ms, and misses the 75% that we wanted.** We had expected 90% with real collectors. But this backlog ends before the limit has grown: it starts at 16 KiB after the timeouts, and each
 growth needs new connections with their slow start. A backlog that outlasts those 12 s did not fit on the disk. A relay delivers at that distance only while its region has no collector.
 
+## The connections of the batches
+
+At the limit of 128 MiB, the rate is that limit divided by a batch's time. A batch used the general HTTP client, where BBR [paces it over a further round trip](packet-loss.md#pacing). It now uses the pool of the relays' copies,
+which asks for BBR, restarts it, and prefers connections that have carried a large request. The batches use the most recent connection, or the 96 of a backlog would stay open forever.
+
+One relay drained 3.5 million envelopes to mock collectors that confirm after 600 ms, in one run each. The rates are from 50% to 95%, and in parentheses from 1% to 99%.
+
+| Round trip | The general client | The pool |
+|---|---|---|
+| 2 ms | 462,000 (405,000) | 497,000 (409,000) |
+| 150 ms | 249,000 (206,000) | 345,000 (218,000) |
+
+**That is 69%, and still misses 75%.** With this collector the window allows at most 600 / 750, or 80%. The ramp did not improve: from the limit of 16 KiB after an outage it takes about 15 s at 150 ms, and 5 s at 2 ms.
+A batch on a new connection takes over 1,250 ms, so the limit only doubles. A higher threshold for that, or opening the connections ahead, was not tried.
+Real nodes on the same 4 cores took 80,000 to 110,000 undecryptable envelopes/s at either distance and with either client.
+
 ## Wrong guesses
 
 - **A new step only once half of it is due**, so that a relay on schedule has one step to repeat. When the nodes began to hold batches for a second, an envelope waited for two commits. Now a step starts at each tick, unless nothing was committed for 1.5 s.

@@ -29,6 +29,9 @@ That test first limited the link to 20 kB/s. The simulation applies a limit to e
 At 10 kB/s, four seeds kept over half of their intake in every 10 s. At that rate the rebuild seemed not to finish after the load, which had two causes. The missed log takes 870 s over that link.
 And the epoch closed after 170 s, so the awaited state could only come from its result files, and did so by chance. The epoch now outlasts the test, and the rebuild itself must end within 600 s at 20 kB/s.
 
+A limit of 20 kB/s that all senders share then showed a real defect. The floor was divided among the shards, so a node below it that downloaded one shard at a time exceeded that shard's part.
+Its leader throttled, and the intake fell to 811 of 4,078 reports. A leader now compares the sum of the node's rates with the floor, and the test has its 20 kB/s again.
+
 On three real nodes that shared five cores, with one disk erased and all counts verified (one run each):
 
 | Load | Rebuild | Other nodes |

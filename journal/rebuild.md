@@ -55,7 +55,7 @@ These are single verified runs of commit `342d210f` on 4 shared cores, with `ben
 | 512 | 3,000,000 | 526 to 614 | 635 to 658 |
 
 A rebuild needs about as much as a saturating load, and less than the log's 1.1 GB. Neither stays within the budget, which does not cover the shards' entry caches and backlogs of up to 48 MiB each, or the collector.
-No run was long enough to show that the peak stops growing.
+[Later changes](rebuild-memory.md) lowered it to a third.
 
 ## What stays
 

@@ -17,6 +17,10 @@ So each commit also ends with the journal's count, in a footer whose checksum co
 
 **Cost.** A few bytes per file at the end of the state file, which release 0.3.0 ignores. A real loss is marked 90 s later, or 10 minutes after `EIO`.
 
-**What remains.** A file that was written after the last save, at most a second before the stop, has no known count if the damage includes a segment's header, or if a journal also lacks an intact footer.
-The ID is then replaced: `known_issue_damaged_file_of_the_last_second_counts_as_a_lost_disk`. A save before each receipt would double the fsyncs.
-The size of a peer's copy could replace the count, but the polls and the records of delivered files have no sizes. That has not been tried.
+**A file of the last second.** Damage to a whole page of such a file can destroy both its content and its count, and still replaced the ID. A save before each receipt would double the fsyncs.
+The relay now asks its peers for the count of a file with that name and size: two copies of a journal with one size have the same commits. A peer remembers the size of an erased file in memory.
+Without an answer, the disk counts as lost after the same 90 s. Test: `damaged_file_of_the_last_second_without_a_footer_is_no_lost_disk`.
+`damaged_footer_does_not_hide_a_commit_that_only_a_dead_relay_has` now waits for that time, and checks that the relay confirms nothing meanwhile. `key_of_a_damaged_file_is_destroyed_on_a_full_disk` uses a name of format version 1, for which no peer can be asked.
+
+A review broke the first version: a torn or failed commit adds to the size but not to the count, so a peer confirmed too few envelopes, and the rest was lost without a mark. A peer now answers only for a journal whose count covers its size,
+and a journal below its saved size is a loss at once. Tests: `torn_copy_does_not_hide_a_commit_that_only_a_dead_relay_has` and `damaged_journal_that_is_shorter_than_its_saved_size_is_a_loss`.

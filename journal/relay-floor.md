@@ -2,7 +2,8 @@
 
 ## Problem
 
-A `girasol` report cost the relays 18 µs, or 450 µs per session, and the target was 11. **It is missed: these changes reach about 16 µs.** No further option that was tried or estimated reaches 9% of a relay.
+A `girasol` report cost the relays 18 µs, or 450 µs per session, and the target was 11. **It is missed.** A first pass reached about 16 µs, and a [second pass](#second-pass) saved a further 2 to 6% with IFMA and 7 to 9% with AVX2.
+[What remains](#what-remains) has no option above 7% of a relay, or 3% of the whole path, that keeps the confirmation's latency.
 
 ## Method
 
@@ -48,27 +49,66 @@ let AWS-LC decapsulate, compare the refusal of each invalid coefficient with it,
 
 | Option | Measurement |
 |---|---|
-| A stack of free blocks per thread in front of mimalloc (`experiments/thread-cache.patch`) | 0%, −4% and −1%. The profile had 14 µs in mimalloc's free list. I took that for the allocator's cost, but the misses probably only moved to the first use. |
+| A stack of free blocks per thread in front of mimalloc | 0%, −4% and −1%. I concluded that the misses had only moved to the first use. That was noise, and the second pass adopted it. |
 | Touching the cache lines of 32 envelopes before the shuffle copies them | No change in the mixes, and 1.5 µs in the deliveries |
 | ECDSA from `graviola` | 19 µs in a loop, against about 22 for AWS-LC on cold caches |
 | 28 uploads per commit | 1.7 context switches instead of 1.8, for 6 ms of median confirmation |
 | No commit notices, as a bound for sending fewer | About 3%. Fewer would widen the time in which [a rollback is unmarked](third-relay-as-witness.md). |
 
+## Second pass
+
+The plan was to remove whole steps. So each step was first switched off, or replaced in the simplest way, to bound its gain (`experiments/relay-bounds.patch`).
+
+The runs were verified, at 45,000 reports/s for 16 s on 4 cores of a busy VM, with thin LTO, 16 codegen units and frame pointers. A figure compares the CPU time of two relays of one run, unless it says otherwise.
+The VM has no instruction counter. At d48cfaf7, a session took 14 system calls, of which 6 are reads. It also took 1.3 context switches, 0.34 disk requests, and 8.6 packets, including the client's acknowledgements on loopback.
+
+| Adopted change | CPU time of a relay | Other effects |
+|---|---|---|
+| A stack of free blocks per thread | −3.2%, −3.4%. The allocator's 24 µs became 5, and 3 to 5 of them moved elsewhere. | Nodes: −3.5%, −1.5%, −4.1%, −7.0%, −2.0% and −0.5% with rotated positions. Two runs without rotation had +2%. |
+| The uploads of one read enter the spool together | −2.6% and −4.2% with the next two rows. Each alone is within the noise. | The median confirmation fell from 38–40 ms to 23–29 |
+| The receipts' index is a hash table | | |
+| HKDF without the HMAC adapter of rustls | | |
+| **d48cfaf7 against 4e64663c** | **−2.9%, −5.8%, −2.3%** | It includes other changes, such as the check of tokens |
+| The same with `ASTERISM_CURVE_BACKEND=avx2` | −7.6%, −9.2%, −7.3% | Not measured on a processor without AVX-512 |
+
+The first upload of a burst had started a commit that was due, and the others waited a whole interval. On loopback, the clients of one merged evaluation upload together, which magnifies that.
+With 1,200 sessions/s per relay, as at the peak, commits start from their timer instead. In three alternating runs with two relays on tmpfs, the p99 was 65, 60 and 65 ms before, and 64, 129 and 72 ms after.
+The machine was 15% slower in the run with 129 ms, and these separate runs showed no gain in CPU time either. So the peak has no spare latency to spend on larger batches.
+
+| Option | CPU time of a relay | Why it is not adopted |
+|---|---|---|
+| No request for the configuration, as a bound for sending it with the evaluation | −7% in one separate run | The combined response would still build and encrypt the document. The client would evaluate before it knows the epoch, the metric list and whether the relay forwards. And the confirmation would include the evaluation's 25 to 50 ms. |
+| No commit notices, as a bound | −4 to −5% in one separate run | As above: fewer notices detect fewer rollbacks |
+| At least 75 ms between commits | −9% in one separate run | The median confirmation rose from 27 to 61 ms |
+| 16 handshakes per batch, within 40 ms | −6.2%, −5.2% | At the peak's rate, the p99 was 75, 69 and 64 ms, against 65, 60 and 65 for 4e64663c |
+| The close in the receipt's packet | −3.8%, −2.6% | Only the client knows whether another upload follows. On loopback, a part of the gain moves to the client, whose process then handles the reset. |
+| A journal's descriptor stays open | −2.7%, −3.0% | A commit would succeed in a file that was deleted, and the last close would need a job of its own, because it can block |
+| Huge pages for the whole heap, 256 MiB of it touched at the start | −4.9% over 10 s of the load | The RSS tripled. When the heap grew beyond that part in another run, the faults cost 44 µs per session. |
+| Journals that are first filled with zeros; `fallocate` | In a loop of appends of 228 KiB: 293, 255 and 198 µs, and 215, 259 and 198, against 239, 253 and 251 | The zeros cost what the inode's write saves. `fallocate` moves work to a kernel thread, where it is not counted. |
+| Two receipts' SHA-256 in interleaved instructions | 5.7 µs instead of 7.0 in a loop | I had expected half, from the latency of the round instruction |
+
+Three more were bounded only by the profile. An HTTP client and server of our own, or frames, would replace 8 µs in hyper; the rest of those requests is the kernel and TLS.
+The unbuffered API of rustls would save at most 3 µs of copies. Reused journal files would save the inode's writes, about 10 µs, but stale ciphertext cannot be told from a damaged commit.
+
+The first request is already read with the client's `Finished`, accepts share the wake-up of the reads, the chain is one certificate, and no tickets are sent.
+
 ## What remains
 
-A profile of 416 µs, taken while the VM was slow:
+The mean of five profiles of d48cfaf7, without page faults. At 600 sessions/s per relay, a commit has about 22 uploads, and at the peak about 30. The floor is an estimate from measured parts.
 
-| Part | µs | What would reduce it |
-|---|---|---|
-| ECDSA, X25519, ML-KEM | 22, 16, 9 | Full vectors, about 6 µs, which would delay handshakes |
-| The rest of rustls, with its hashes and records | 60 | A TLS server of our own, about 35 µs. That is not worth its risk. |
-| TCP for the client | 85 | The configuration in the evaluation's response, about 25 µs with the request's other costs. It needs a new client protocol. |
-| Parsing, routes and the spool's intake | 55 | The receipt's SHA-256 is 7 µs |
-| Requests to and from peers, replicas and collectors | 75 | An HTTP client and server of our own, about 13 µs |
-| Disk threads | 70 | Reused journal files, about 9 µs, with a new format for torn writes |
-| Sleeping and waking | 20 | |
+| Part | µs per session | Floor | What stands between them |
+|---|---|---|---|
+| ECDSA; X25519 and ML-KEM | 26; 24 | 35 | Vectors that are about two thirds full, and the library's inversion for each signature |
+| TCP for the client | 72 | 52 | The configuration's request, the separate close, and 10 µs to wake the client on loopback |
+| Disk threads | 55 | 40 with the next row | 22 for two journal writes with their fsyncs, and about 20 to shuffle and read envelopes that have left the caches |
+| The spool's decisions and the receipt's hash | 21 | | |
+| The rest of rustls: handshake; records | 27; 29 | | A TLS server of our own, which is not worth its risk |
+| Parsing, routes, eviction and timers | 47 | | No function has more than 5 µs |
+| Requests to and from peers, replicas and collectors | 33 | | 8 in hyper, and about 12 for the notices, including their wake-ups |
+| Sleeping and waking; the allocator | 15; 5 | | |
+| Total | 354 | 127 | The floor counts nothing for the last four rows |
 
-These gains are estimates. All of them together would reach about 13 µs per report. The profile is otherwise flat, and bound by cache misses, because a relay at this rate sleeps three quarters of the time.
+The target of 275 µs at the peak needs the combined request, the close with the receipt and the longer batches together. The first two change every client, and the third raises the p99.
 
 ## Memory
 

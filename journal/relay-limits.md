@@ -35,10 +35,43 @@ In the last three, a copy is destroyed or abandoned, and nothing can prove that 
 A clean stop could be proved: the relay would register it with the cluster, and promise to confirm nothing until the cluster has seen it start again. That gives up the first requirement above for every restart,
 to save the operator from moving one relay at a time. A command before a move would bind only that restart. It was not built, so the last case is a decision.
 
-**Few sources.** An envelope that leaves a relay with fewer than `min_sources` networks hides among too few clients. Delivering it within 10 minutes and hiding it among 100 networks that do not upload in that time
+### Three relays return from snapshots at once
+
+Two random runs lost a confirmed upload without a mark. Their logs show what each party knew:
+
+| `--relays --store-outages` | Last reports to the collectors | Snapshots, with these versions | Receipt | Restore |
+|---|---|---|---|---|
+| 20000447 at `2ffffaab` | Versions 32, 12 and 32, at 111.42 s | 112.11 s | 112.21 s | 112.21 s |
+| 21000127 at `15726c3b` | Versions 18, 3 and 9, by 134.71 s | 134.32 s | 134.96 s | 135.32 s |
+
+No collector had a later version than a snapshot's. The third relay had the commit notice in memory, and stopped with the others. The store and the randomness replicas never hear of an upload.
+The client had its receipt, and had discarded the reports.
+
+**No rule can mark this.** Let the snapshots be from time `s`, the restore at `r`, and the next start at `u`. Let no message that a relay sends to another server after `s` depend on a write after `s`.
+
+- In run A, a client uploads between `s` and `r`, gets its receipt, and the three disks return to their snapshots.
+- In run B, nobody uploads, the disks complete no write after `s`, and the site loses power at `r`.
+
+At `u`, each disk has the same bytes and a new mount in both runs, and no relay has any memory. Every other server has received the same messages. The servers are deterministic given those inputs, so they decide alike in both runs.
+Run B is a plain power loss, which must mark nothing. So run A is not marked either. The premise holds for up to 2 s: a version grows once per second, and is reported once per second. Reporting each save at once would halve that time, but not remove it.
+
+A fix must break the premise: before each receipt, a party outside the three disks must learn of the write.
+
+| Witness | Privacy | Availability and speed |
+|---|---|---|
+| A collector or the store records each commit | The aggregator learns when each upload arrives, which the relays exist to hide | No receipt during an outage of the cluster |
+| The receipt waits until a collector has saved the next periodic version | Nothing new leaks | The same, and a receipt takes 1 to 2 s instead of milliseconds, with that many more open connections |
+| The same, but only while a collector answers | Nothing new leaks | The same delay. The limit stays for every time without contact. |
+| A fourth relay, or a durable notice at the third | Nothing new leaks | Another fsync per commit, and the same case with one more snapshot |
+| The client keeps its reports, and later asks for its receipt | The question links two sessions of one client | Clients that never return are not covered |
+
+Each makes every upload pay for a fault that needs three simultaneous restores of snapshots which are under 2 s old. None was built.
+
+`rollback_of_all_three_relays_between_two_saves_is_not_marked` shows the loss. With a running third relay, or snapshots of 2 s, the epoch is marked:
+`rollback_of_two_holders_is_marked_if_a_third_relay_or_a_collector_has_seen_more`. The random runs excuse [only such an upload](../crates/fault-simulation/src/relays/witnesses.rs), and count it.
+Its writer and a successor must have lost it, no collector may have received a later version of one of those snapshots, and every successor in contact must have stopped. All other uploads of the epoch must still count.
+
+### Few sources
+
+An envelope that leaves a relay with fewer than `min_sources` networks hides among too few clients. Delivering it within 10 minutes and hiding it among 100 networks that do not upload in that time
 contradict each other. The operator chooses with `min_sources`, and `status` shows `relay_few_sources`.
-
-## Still open
-
-A file of the last second whose envelope count is damaged too [counts as a lost disk](relay-damage-at-a-start.md). No argument excludes a fix: a peer's file of the same size has the same commits.
-The polls and the records of delivered files would need the sizes.

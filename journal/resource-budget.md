@@ -49,6 +49,22 @@ Nothing is spilled to a short disk, because the close may need the space.
 With everything resident, three verified pairs of 300,000 direct `girasol` reports gave 55,046, 47,393 and 49,261 reports per CPU-second without this change, and 50,761, 51,282 and 55,556 with it.
 Those were development builds on tmpfs, whose noise is about 8%. The cost of a spilled row was not measured.
 
+## One table of limits
+
+`ResourceBudget` has the limit of each use of memory, and `DiskUse` the floor of each kind of write. They replace two divisors, three constants and five comparisons with fractions of the reserve.
+The drain's allowance, the reserve file and the descriptors still have their own rules, for the reason below.
+
+## Checkpoints that free nothing
+
+In one run, a flood and then the loss of a disk before the close left a shard without reads for 122 s. With real processes, volumes of 64 MiB and a reserve of 16 MiB, the outage did not recur, but we saw how the space goes.
+Free space fell below the reserve just before the drain, so the nodes began early checkpoints of 5.5 MiB each. The log had 41 MiB, in segments of 32, and is shared by six shards, so they could free nothing.
+Two of them leave a quarter of the reserve, and a drain that starts there may use nearly all the rest.
+
+A shard now reports the size of its unsaved tables. Early checkpoints start only if those of the oldest shards fit together, and free more log than they write. That replaces the rule of one or two segments.
+A regular checkpoint had no size at all, and could start with half of a drain's reserve. Each checkpoint now needs its estimated size above a quarter of the configured reserve, and claims it until its job ends.
+
+In the same run with this rule, no checkpoint was written, and the relays' backlog got that space. `checkpoints_that_free_no_log_leave_the_reserve_to_the_drain_after_a_flood` tests it.
+
 ## The fractions of a drain
 
 The goal was one rule in their place. Two attempts let a drain use a part of "the free space plus its own writes", which other programs lower and its own writes do not.
@@ -74,10 +90,7 @@ A relay must not learn an envelope's metric, so a batch has one verdict, and a [
 
 The verdict depends only on the collector's accounts, so an empty batch gets it too. The flooded metric stops where its direct reports do, at twice the reserve, and a drain takes it down to a third.
 
-**Cost.** The relays keep all envelopes of the epoch from then on, and send them again after each final verdict or takeover. A batch with only flooded reports needs no commit, so it is answered as fast as one with only padding.
-
-New envelopes wait behind those repeats. In the spool's simulated world, with a `max_delay` of 32 s, an uplink of 10 kB/s per relay and a flood of 400 s, one second of final verdicts raised the p99 from receipt to first delivery
-from 32 s to 213 s, and one relay's restart to 134 s (one seed each). A second cursor, so that repeats use only spare capacity, would avoid that.
+**Cost.** The relays keep all envelopes of the epoch from then on, and [send them again](flood-repeats.md) when the flood ends.
 
 **Not solved.** A flood beyond the drain's space still delays the close until the volumes grow or `force-close` gives it up. A close without loss would need two passes:
 the relays send everything, the shards keep only a share count per tag, and the second pass stores just the groups that reach their threshold.

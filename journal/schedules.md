@@ -47,7 +47,7 @@ The path of an evaluation names its epoch, and its size is the number of new pre
 | Only the schedules that need one | `sum(n_s)`, but it shows the schedules |
 | Every input under every key | `3 * sum(n_s)` |
 | Sizes in a fixed ratio, from the built-in metrics | Least on average. But a month's first session has all monthly metrics, and at a ratio of 17 : 36 : 1 it would pad the others 17 and 36 times. |
-| **Equal sizes** | `3 * max(n_s)` |
+| **Equal sizes** | `3 * max(n_s)`. [Nothing cheaper hides as much](evaluation-padding.md). |
 
 Three less obvious leaks came up while the test that compares the requests was written:
 

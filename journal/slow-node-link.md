@@ -29,7 +29,7 @@ With every link limited, three simulated clusters had the same leader changes in
 `epoch_closes_although_two_leaders_have_no_common_neighbor` and `congestion_of_every_link_leaves_each_group_a_leader`.
 
 The two tests of a step-down first limited the links to 48 kB/s, which is about their load. In 3 of 12 runs with other random workloads, no queue exceeded 3 s in 240 s and the intake did not fall, so the node was right to keep leading.
-At 32 kB/s it stepped down within 80 s in all 12.
+At 32 kB/s it stepped down within 80 s in all 12. `links_that_barely_carry_the_load_of_a_leader_do_not_limit_the_intake` keeps the 48 kB/s: the node must step down, or the intake must stay above 80%.
 
 **Cost.** One message type and one field in the pings of release 0.3.1. Each group that the node led has no leader until the others have elected one.
 With three nodes, 5,000 reports per second and one node's outbound traffic limited to 6 Mbit/s, the longest gap between successful reads was 2.0 and 2.9 s in two runs, and 22 s without the new term.

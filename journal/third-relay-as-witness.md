@@ -20,4 +20,4 @@ In 240 simulated seeds with relays, from 10, no intact disk lost its ID.
 
 **Cost.** One small request per commit, and a further save for a journal that is erased before its first. A list of notices follows each answer to a poll. Release 0.3.0 ignores it and the new fields of the state file, and is sent no notice.
 
-**Limit.** The third relay must get the notice, and must keep running until the restored relay has polled it. Of [three further gaps](gaps-in-commit-notices.md), one is open.
+**Limit.** The third relay or [a substitute](silent-successor.md#a-loss-that-the-new-timing-exposed) must get the notice, and must keep running until the restored relay has polled it. Of [three further gaps](gaps-in-commit-notices.md), one is open.

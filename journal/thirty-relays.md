@@ -62,3 +62,18 @@ Two rules of the spool turn a slow link into 2 s:
 - **Selecting the VMs** (run 4). The relays moved to the 30 of 102 VMs with the least steal time in runs 1 to 3. Steal time moves within minutes: one of them then lost 0.28 cores, and had 1,400 connections open.
 
 **Not tried:** refusing by the queue's age instead of its size. That should bound the tail, but when all relays are slow it lowers their throughput, and a client that three relays refuse waits 30 to 150 s.
+
+## Summary for release 0.3.0
+
+Ten times the relays and replicas, with four times the nodes, carry ten times the load at the same cost per report. **The tail misses its target** of 1.5 times the small cluster's.
+
+| Median (range) | 3 relays, 3 replicas, 3 nodes; 9 runs | 30, 30 and 12; 3 runs |
+|---|---|---|
+| Reports/s | 90,000 | 900,000 |
+| Reports per server CPU-second | 21,100 (20,060 to 24,870) | 20,960 (20,910 to 21,470) |
+| Confirmation p50 in ms | 57 (47 to 87) | 86 (78 to 140) |
+| Confirmation p99 in ms | 190 (96 to 402) | 1,497 (391 to 2,075) |
+
+The p99 is that of the slowest relay. In that release, a relay whose network could not carry its copies kept its share of the clients. It now [refuses them](../docs/relay.md#copies).
+
+These are verified runs of commit `0a8c9dc`, with 60 s of `girasol` and a `max_delay` of 16 s. Each server shared a VM of that type, with 4 cores, only with its tunnels.

@@ -173,3 +173,43 @@ Each p99 is that of the region's worst simulator. The servers used 90 µs per re
 - **The lost region's clients** stay near the target of 1 s. Their four round trips of 120 ms to the next region, and its relay's 80 ms to a peer, are 560 ms.
 - The first 10 s are slower everywhere. That was not diagnosed.
 - Not run: a small cluster on the same processors for the cost per report, a higher rate, the production delay, and the time until a value appears. The relays' backlog stayed below 20 s of traffic.
+
+## A destroyed region, and a small cluster beside it
+
+**Question.** Do the relays' new rules for a silent peer end the tail of minutes after a region's loss? Does a report cost as much as in a cluster of a fifth of the size, on the same processors? And do values appear in time throughout?
+
+**Method.** As for `catalog` above, at commit 9c1ede36, with `--threads 6 --reveal-lag`. Twelve more VMs ran a small cluster at the same time, with one relay, replica, node and simulator per region, and without a fault.
+The processors were of family 25 with IFMA, which is slower than the family 26 above, and the relays' VMs lost 20% of their time to their hosts instead of 5%. After 44 s, region c's 12 servers were cut off, and 3 s later destroyed with their disks.
+
+One run. **All 54 million reports counted exactly, without a mark. 99% were confirmed after 120 s and counted after 134 s, against the limit of 136.5 s.** The last was confirmed after 259 s.
+
+| Phase | Machines | Half, 90%, last, in s | Limit | Computing | Sending | Disk | Stolen | Waiting | Waiting for | Why the last was last |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Evaluate | 12 replicas | 120, 120, 120 | 120 | 55% | 4% | 0% | 8% | 33% | Arrivals | No tail |
+| Store | 15 relays | 120, 121, 121 | 120.1 | | | | | | Arrivals | No tail |
+| Deliver | 15 relays | 134, 136, 136 | 136 | 7% | 21% | 2% | 20% | 51% | The mixing delay | No tail |
+| Log and commit | 9 nodes | 133, 134, 134 | 136.5 | 15% | 14% | 1% | 14% | 57% | Deliveries | No tail |
+
+Region c's machines count only until their loss.
+
+| Confirmation p99, in ms | Region a's clients | Region b's | Region c's | The small cluster's |
+|---|---|---|---|---|
+| The first 10 s | 1,545 | 2,762 | 1,769 | 2,021 |
+| 20 to 30 s | 1,505 | 1,228 | 399 | 392 |
+| 30 to 40 s | 657 | 550 | 490 | 772 |
+| 40 to 50 s, with the loss | 4,024 | 2,922 | 154,664 | 245 |
+| 50 to 60 s | 3,471 | 3,467 | 129,761 | 191 |
+| 80 to 90 s | 8,204 | 6,938 | 8,757 | 325 |
+| 110 to 120 s, which is 66 s after the loss | 2,363 | 419 | 2,598 | 281 |
+
+| µs per report in the first 140 s | Relays | Replicas | Nodes | Sum |
+|---|---|---|---|---|
+| 450,000 reports/s | 28 | 97 | 26 | 151 |
+| 90,000 reports/s | 21 | 105 | 34 | 160 |
+
+- **The surviving regions' tail of a minute is gone:** 4 s during the loss, against 67 s before. The lost region's is not. Its median then was 4 s, since a client first waits for a dead relay, and over 1% of its sessions still ended in the backoff of 30 to 150 s.
+- **The target of 1 s is missed before and after the loss.** Region a then had two thirds of the clients, and its replicas used about 20 of their 32 cores. Four of its five relays refused 24,000 to 76,000 requests each.
+  The one that we inspected gave the reason `slower_than_neighbors` for 94% of them. That rule is meant for one slow link, and here probably moved clients between relays whose hosts were all slow. We had no time to test that.
+- **Values appeared within 298 s,** against 21 s in the small cluster. The simulators' medians ranged from 42 to 207 s, which we did not diagnose. The figure is an upper bound, and may include their queries to destroyed nodes.
+  About 90,000 envelopes waited in the delay for repeats, which is up to 320 s here but 17 hours in production. A value that needs one of those is late by that much.
+- The store's disk of 23 GB was full after about 150 s, because both clusters shared it. The nodes reported the outage, and went on with the last reports.

@@ -95,6 +95,7 @@ impl From<native::DroppedMeasurement> for ClientEvent {
             MetricRetired => DropReason::MetricRetired,
             MetricRemoved => DropReason::MetricRemoved,
             AlreadyRecorded => DropReason::AlreadyRecorded,
+            Unconfirmed => DropReason::Unconfirmed,
             _ => DropReason::Other,
         };
         let metric_name = measurement.metric_name;
@@ -112,7 +113,7 @@ impl From<native::DroppedMeasurement> for ClientEvent {
 pub enum DropReason {
     /// It was too old before it could be sealed.
     Expired,
-    /// The epoch of its report closed before the acknowledgement.
+    /// The epoch of its report closed, and the relays had refused every upload of it.
     EpochClosed,
     /// The collector can never accept its report.
     Refused,
@@ -122,6 +123,8 @@ pub enum DropReason {
     MetricRemoved,
     /// Its metric takes one value per epoch, and an earlier measurement is that value.
     AlreadyRecorded,
+    /// Its epoch closed before an acknowledgement arrived. It may have counted.
+    Unconfirmed,
     /// A cause that this package has no name for.
     Other,
 }

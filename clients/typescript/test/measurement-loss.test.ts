@@ -64,7 +64,7 @@ test("the application is told of each report that the collector refuses", async 
   for (const value of ["es", "de"]) await mock.deliverValue(value);
   assert.deepEqual(mock.drops, [
     { metricName: "m0", reason: "refused" },
-    { metricName: "m0", reason: "epoch_closed" },
+    { metricName: "m0", reason: "unconfirmed" },
   ]);
 });
 

@@ -249,6 +249,27 @@ test("three refusals start a long exponential backoff", async () => {
   }
 });
 
+test("a short refusal gets one more attempt before the long backoff", async () => {
+  const relayUrls = Array.from({ length: 30 }, (_, index) => `https://relay-${index}.invalid`);
+  const uploadResults = Array.from({ length: 9 }, () =>
+    buildProblem(503, "upload-refused", { "retry-after": "1" }),
+  );
+  const mock = Object.assign(new MockRelays(), { uploadResults });
+  const [client, startMs] = [await mock.openClient({ relayUrls }), mock.trueMs];
+  await client.record("m0", ["es"]);
+  for (const [elapsedMs, expectedCount] of [
+    [2000, 3],
+    [5001, 4],
+    [32_000, 4],
+  ]) {
+    while (mock.trueMs < startMs + elapsedMs)
+      mock.trueMs += (await client.processPending()).nextDelayMs;
+    assert.equal(9 - uploadResults.length, expectedCount);
+  }
+  const uploadUrls = mock.urls.filter((url) => url.includes("/v1/uploads"));
+  assert.equal(uploadUrls[3], uploadUrls[2]);
+});
+
 test("a store of release 0.2.0 opens with its queue and its shared tags", async () => {
   const state = await readFile(new URL("data/0.2.0/state.txt", import.meta.url), "utf8");
   const mock = Object.assign(new MockRelays(), { state });

@@ -1,6 +1,7 @@
 //! Which server gets a session's next attempt, and when. The load generator uses these rules too.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use asterism_protocol::{Epoch, ProblemType};
@@ -21,6 +22,10 @@ pub const OVERLOAD_BACKOFF: Duration = Duration::from_secs(150);
 pub const GRACE_PERIOD_DIVISOR: u32 = 8;
 /// After this many consecutive refusals, a larger pool counts as overloaded too.
 const MAX_REFUSAL_COUNT: usize = 3;
+/// Status 503 with at most this `Retry-After` may be a short refusal, such as during a failover.
+const MAX_SHORT_RETRY_AFTER: Duration = Duration::from_secs(1);
+/// The wait for the one further attempt that a short refusal gets before the first overload backoff.
+const SHORT_BACKOFF: RangeInclusive<Duration> = Duration::from_secs(2)..=Duration::from_secs(5);
 
 /// The interchangeable servers of one service, by index. Each has a backoff of its own, so another
 /// one is tried at once after a failure. Once all have refused, the pool has a long overload backoff.
@@ -142,8 +147,8 @@ impl ServerPool {
         now_ms: u64,
         generator: &mut Generator,
     ) {
-        self.count_refusal(failure, now_ms, generator);
         self.extend_backoff((index, None), failure, now_ms, generator);
+        self.count_refusal(index, failure, now_ms, generator);
     }
 
     /// The equivalent of [`Self::handle_failure`] for an attempt of `upload`.
@@ -155,13 +160,13 @@ impl ServerPool {
         now_ms: u64,
         generator: &mut Generator,
     ) {
+        let epoch = failure.is_epoch_refusal().then_some(upload.epoch);
+        self.extend_backoff((index, epoch), failure, now_ms, generator);
         if failure.is_refusal() {
             upload.unrefused_count = upload.unrefused_count.saturating_sub(1);
             upload.retry_index = None;
-            self.count_refusal(failure, now_ms, generator);
+            self.count_refusal(index, failure, now_ms, generator);
         }
-        let epoch = failure.is_epoch_refusal().then_some(upload.epoch);
-        self.extend_backoff((index, epoch), failure, now_ms, generator);
         if upload.may_be_stored() {
             self.prefer_successor(index);
         }
@@ -237,12 +242,28 @@ impl ServerPool {
     }
 
     /// Ignores a `failure` that neither an overload nor an outage explains.
-    fn count_refusal(&mut self, failure: Failure, now_ms: u64, generator: &mut Generator) {
-        self.refusal_count += usize::from(matches!(failure.status, None | Some(429 | 500..)));
-        if self.refusal_count < self.indexes.len().min(MAX_REFUSAL_COUNT) {
+    fn count_refusal(
+        &mut self,
+        index: usize,
+        failure: Failure,
+        now_ms: u64,
+        generator: &mut Generator,
+    ) {
+        if !matches!(failure.status, None | Some(429 | 500..)) {
+            return;
+        }
+        self.refusal_count += 1;
+        let max_count = self.indexes.len().min(MAX_REFUSAL_COUNT);
+        if self.refusal_count < max_count {
             return;
         }
         let backoff = &mut self.overload_backoff;
+        if self.refusal_count == max_count && backoff.failure_count == 0 && failure.is_short() {
+            let delay = generator.random_range(SHORT_BACKOFF).min(self.max_backoff);
+            backoff.due_ms = now_ms.saturating_add(delay.as_millis() as u64);
+            // The connection to this server is open, so the attempt costs it no handshake.
+            return self.prefer_server(index);
+        }
         let max_delay = OVERLOAD_BACKOFF * 2_u32.saturating_pow(backoff.failure_count);
         let max_delay = max_delay.min(self.max_backoff);
         // The wide range spreads the clients of a short overload over several times its duration.
@@ -309,6 +330,12 @@ impl Failure {
             || self.problem_type == Some(ProblemType::UploadRefused)
     }
 
+    fn is_short(self) -> bool {
+        self.status == Some(503)
+            && !self.retry_after.is_zero()
+            && self.retry_after <= MAX_SHORT_RETRY_AFTER
+    }
+
     fn is_epoch_refusal(self) -> bool {
         use ProblemType::{EpochClosed, EpochNotStarted};
         matches!(self.problem_type, Some(EpochClosed | EpochNotStarted))
@@ -369,5 +396,46 @@ impl Backoff {
     fn start_delay(&mut self, delay: Duration, now_ms: u64) {
         self.due_ms = now_ms.saturating_add(delay.as_millis() as u64);
         self.failure_count = self.failure_count.saturating_add(1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand::rngs::StdRng;
+
+    use super::*;
+
+    /// Returns the first five attempts of a request that always ends in `failure`.
+    fn list_attempts(failure: Failure, seed: u64) -> Vec<Attempt> {
+        let (mut generator, mut now_ms) = (StdRng::seed_from_u64(seed), 0);
+        let mut pool = ServerPool::new(30, Duration::from_secs(3600), &mut generator);
+        Vec::from_iter((0..5).map(|_| {
+            let attempt = pool.plan_attempt(None, &[], now_ms).unwrap();
+            now_ms = attempt.start_ms;
+            pool.handle_failure(attempt.index, failure, now_ms, &mut generator);
+            attempt
+        }))
+    }
+
+    #[test]
+    fn only_a_short_refusal_gets_one_more_attempt_before_the_overload_backoff() {
+        let create_failure = |status, retry_after_s| Failure {
+            status: Some(status),
+            retry_after: Duration::from_secs(retry_after_s),
+            ..Failure::default()
+        };
+        for seed in 0..20 {
+            let attempts = list_attempts(create_failure(503, 1), seed);
+            assert_eq!(attempts[2].start_ms, 0);
+            assert_eq!(attempts[3].index, attempts[2].index);
+            assert!((2000..=5000).contains(&attempts[3].start_ms));
+            assert!((30_000..=150_000).contains(&(attempts[4].start_ms - attempts[3].start_ms)));
+            for (status, retry_after_s) in [(503, 0), (503, 2), (429, 1)] {
+                let attempts = list_attempts(create_failure(status, retry_after_s), seed);
+                assert!(attempts[3].start_ms >= 30_000);
+            }
+            assert!(list_attempts(Failure::new_unsent(), seed)[3].start_ms >= 30_000);
+        }
     }
 }

@@ -154,10 +154,17 @@ pub struct Submission {
     pub metric_count: u32,
     /// The output of an `IntakeBuilder`, of at most 16 MiB.
     pub intake: Bytes,
-    /// The same reports as received, framed by [`asterism_protocol::append_to_batch`].
-    pub reports: Bytes,
+    /// The same reports as received, in batches that [`asterism_protocol::parse_batch`] accepts.
+    pub reports: Vec<Bytes>,
     /// The time until the outcome is due.
     pub timeout: Duration,
+}
+
+impl Submission {
+    /// Returns the total size of `reports`.
+    pub fn get_reports_bytes(&self) -> usize {
+        self.reports.iter().map(Bytes::len).sum()
+    }
 }
 
 /// The outcome of [`Cluster::submit_intake`], for every report in the intake.

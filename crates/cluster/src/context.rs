@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use asterism_cluster_api::{ClusterConfig, NodeId};
 use asterism_report_log::StoreRequest;
-use asterism_storage::{MemoryBudget, StorageError};
+use asterism_storage::StorageError;
 use rand::{RngExt, rngs::StdRng};
 
 use crate::calls::{Call, CallTable, Continuation};
@@ -16,6 +16,7 @@ use crate::job::{Job, JobQueue, Task};
 use crate::latency_demand::LatencyDemand;
 use crate::message::{Caller, Message, Request, Response};
 use crate::metadata::{Loss, RebuildChange};
+use crate::resource_budget::ResourceBudget;
 use crate::store_calls::{StoreCall, StoreCallTable, StoreContinuation};
 use crate::time::Timestamp;
 use crate::tuning::{HEARTBEAT_TICKS, TICK_INTERVAL_MS, Tuning};
@@ -25,7 +26,7 @@ pub(crate) struct Context {
     pub now: Timestamp,
     pub config: ClusterConfig,
     pub tuning: Tuning,
-    pub budget: MemoryBudget,
+    pub budget: ResourceBudget,
     pub rng: StdRng,
     pub tick_count: u64,
     /// True during a graceful shutdown.
@@ -70,7 +71,7 @@ impl Context {
         Self {
             node_id,
             now: Timestamp::default(),
-            budget: MemoryBudget::new(config.memory_budget_mib.saturating_mul(1 << 20)),
+            budget: ResourceBudget::new(&config),
             config,
             tuning,
             calls: CallTable::new(rng.random()),

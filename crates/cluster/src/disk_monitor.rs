@@ -1,12 +1,8 @@
-//! The budget of the data disk. Each kind of write may use the free space down to its own limit:
+//! The free space of the data disk, and what is reserved of it.
 //!
-//! | Write | It leaves free |
-//! |---|---|
-//! | New reports | The reserve, and the claims of result files and of large reveals |
-//! | Checkpoints, compactions and snapshots | A part of the reserve, and the claims of result files |
-//! | The shards' logs | A margin for the metadata and the node state |
-//!
-//! The reserve file holds the claims back from other programs. A drain lowers the reserve.
+//! Each [`DiskUse`] may take it down to its own floor. Space for result files, large reveals and running
+//! checkpoints is claimed before it is written, and the reserve file holds the first two back from other
+//! programs. A drain lowers the reserve. The shards' logs leave only a margin for the metadata.
 
 mod drain_allowance;
 mod failures;
@@ -23,6 +19,7 @@ use crate::metadata::EpochRecord;
 use crate::metadata_sync::MetadataSync;
 use crate::peers::PeerTable;
 use crate::reserve_file::{ReserveFile, ReserveInputs};
+use crate::resource_budget::DiskUse;
 use crate::spare_inodes::SpareInodes;
 use crate::time::Interval;
 use crate::tuning::MIB;
@@ -56,6 +53,8 @@ pub(crate) struct DiskMonitor {
     freed_space_deadline_ms: u64,
     unwritten_result_bytes: u64,
     max_reveal_bytes: u64,
+    /// The claims of the checkpoints that are being written.
+    checkpoint_bytes: u64,
     /// The time of the last write that has failed for lack of space.
     space_exhaustion_ms: Option<u64>,
     /// `is_low` and the scarcity in the last pings.
@@ -84,6 +83,7 @@ pub(crate) struct ReplicaDemand {
     pub has_replicas: bool,
     pub unwritten_result_bytes: u64,
     pub max_reveal_bytes: u64,
+    pub checkpoint_bytes: u64,
     pub has_leaderless_shard: bool,
     /// Whether this node leads a shard that can commit only with a voter on a low disk.
     pub needs_low_voter: bool,
@@ -102,6 +102,7 @@ impl DiskMonitor {
             measurement_start: None,
             unwritten_result_bytes: 0,
             max_reveal_bytes: 0,
+            checkpoint_bytes: 0,
             freed_space_deadline_ms: 0,
             space_exhaustion_ms: None,
             announced_space: (false, None),
@@ -129,11 +130,11 @@ impl DiskMonitor {
         (self.measured_bytes.unwrap_or(0)).saturating_sub(self.unmeasured_bytes)
     }
 
-    /// Returns the free space that the result files of the open epochs will not need.
+    /// Returns the free space that neither the result files nor the running checkpoints will need.
     fn get_usable_bytes(&self) -> u64 {
         (self.available_bytes())
             .saturating_add(self.reserve_file.get_claimed_bytes())
-            .saturating_sub(self.unwritten_result_bytes)
+            .saturating_sub(self.unwritten_result_bytes + self.checkpoint_bytes)
     }
 
     /// Returns the usable space that no reveal of a large group will need. Only new reports must
@@ -142,14 +143,30 @@ impl DiskMonitor {
         (self.get_usable_bytes()).saturating_sub(self.max_reveal_bytes)
     }
 
-    pub fn lacks_intake_space(&self) -> bool {
-        self.get_unclaimed_bytes() < self.reserve_bytes
+    /// Returns the space that `disk_use` may still take, or `None` below its floor.
+    pub fn get_headroom_bytes(&self, disk_use: DiskUse) -> Option<u64> {
+        let free_bytes = match disk_use <= DiskUse::Reports {
+            true => self.get_unclaimed_bytes(),
+            false => self.get_usable_bytes(),
+        };
+        let floor_bytes =
+            disk_use.get_floor_bytes(self.reserve_bytes, self.configured_reserve_bytes);
+        free_bytes.checked_sub(floor_bytes)
+    }
+
+    pub fn has_space(&self, disk_use: DiskUse, size_bytes: u64) -> bool {
+        self.get_headroom_bytes(disk_use) >= Some(size_bytes)
+    }
+
+    /// Claims `size_bytes` until the demand of the replicas no longer includes them.
+    pub fn claim_checkpoint_space(&mut self, size_bytes: u64) {
+        self.checkpoint_bytes += size_bytes;
     }
 
     /// Returns whether further reports could leave a majority without the space for a reveal.
     fn lacks_reveal_space(&self) -> bool {
         !self.is_low()
-            && self.lacks_intake_space()
+            && !self.has_space(DiskUse::Reports, 0)
             && self.cluster_scarcity == Some(ScarceResource::CriticalDiskSpace)
     }
 
@@ -169,18 +186,14 @@ impl DiskMonitor {
     }
 
     pub fn get_local_scarcity(&self) -> Option<ScarceResource> {
-        match self
-            .get_unclaimed_bytes()
-            .saturating_sub(self.reserve_bytes)
-        {
-            bytes if bytes < self.reserve_bytes / 2 => Some(ScarceResource::CriticalDiskSpace),
-            bytes if bytes < self.reserve_bytes => Some(ScarceResource::DiskSpace),
-            _ => None,
+        if !self.has_space(DiskUse::LargeEpoch, 0) {
+            return Some(ScarceResource::CriticalDiskSpace);
         }
+        (!self.has_space(DiskUse::LargeMetric, 0)).then_some(ScarceResource::DiskSpace)
     }
 
     pub fn is_low(&self) -> bool {
-        self.get_usable_bytes() < self.reserve_bytes
+        !self.has_space(DiskUse::Replica, 0)
     }
 
     /// Returns whether `node`, which may be this one, is up and below its reserve.
@@ -193,25 +206,20 @@ impl DiskMonitor {
 
     /// Returns the free space above the reserve.
     pub fn get_spare_bytes(&self) -> u64 {
-        self.get_usable_bytes().saturating_sub(self.reserve_bytes)
+        self.get_headroom_bytes(DiskUse::Replica).unwrap_or(0)
     }
 
     /// Returns whether a download of `size_bytes` would use over half of the reserve. That is
     /// unknown on a low disk, which another program may have filled only briefly.
     pub fn is_snapshot_too_large(&self, size_bytes: u64) -> bool {
-        !self.is_low() && size_bytes > self.get_spare_bytes() + self.reserve_bytes / 2
+        !self.is_low() && !self.has_space(DiskUse::AcceptedWork, size_bytes)
     }
 
-    /// Returns whether checkpoints and compactions may use disk space. A close needs neither.
-    pub fn has_space(&self) -> bool {
-        self.get_usable_bytes() >= self.reserve_bytes / 2
-    }
-
-    /// Returns whether an early checkpoint of `size_bytes` would leave a quarter of the reserve.
-    /// A drain does not lower that limit, because its backlog and the close need the rest.
+    /// Returns whether a checkpoint of about `size_bytes` fits. That is an estimate, so it counts as at
+    /// least the floor.
     pub fn has_checkpoint_space(&self, size_bytes: u64) -> bool {
-        let quarter_bytes = self.configured_reserve_bytes / 4;
-        self.get_usable_bytes() >= size_bytes.max(quarter_bytes) + quarter_bytes
+        let min_bytes = DiskUse::Checkpoint.get_floor_bytes(0, self.configured_reserve_bytes);
+        self.has_space(DiskUse::Checkpoint, size_bytes.max(min_bytes))
     }
 
     /// Returns whether the space for a checkpoint has run out so recently that the deletion of the log
@@ -223,11 +231,10 @@ impl DiskMonitor {
     /// Returns the backlog that the shards of an epoch may have in all, so that it fits into the
     /// upper half of the reserve after the intake has stopped.
     pub fn get_backlog_limit_bytes(&self) -> u64 {
-        let half_bytes = self.reserve_bytes / 2;
-        let local_bytes = self.get_usable_bytes().saturating_sub(half_bytes);
+        let local_bytes = self.get_headroom_bytes(DiskUse::AcceptedWork).unwrap_or(0);
         // The followers may have less space than this node.
         let headroom_bytes = match self.cluster_scarcity {
-            Some(_) => local_bytes.min(half_bytes),
+            Some(_) => local_bytes.min(self.reserve_bytes / 2),
             None => local_bytes,
         };
         headroom_bytes / WRITE_AMPLIFICATION
@@ -303,6 +310,7 @@ impl DiskMonitor {
         let is_closing = has_epoch(|record| record.state == EpochState::Closing);
         self.unwritten_result_bytes = demand.unwritten_result_bytes;
         self.max_reveal_bytes = demand.max_reveal_bytes;
+        self.checkpoint_bytes = demand.checkpoint_bytes;
         if self.has_checkpoint_space(0) {
             self.freed_space_deadline_ms = now_ms + DELETION_TIMEOUT_MS;
         }
@@ -324,7 +332,7 @@ impl DiskMonitor {
             self.configured_reserve_bytes
         };
         // A reveal that has started claims more than is free, or has failed before it could say so.
-        let holds_reveal_space = !self.lacks_intake_space()
+        let holds_reveal_space = self.has_space(DiskUse::Reports, 0)
             && (self.space_exhaustion_ms)
                 .is_none_or(|time_ms| now_ms > time_ms + failures::MAX_FAILURE_INTERVAL_MS);
         let inputs = ReserveInputs {

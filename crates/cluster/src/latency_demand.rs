@@ -90,7 +90,10 @@ impl LatencyDemand {
 pub(crate) fn is_background_query(query: &ShardQuery) -> bool {
     matches!(
         query,
-        ShardQuery::KeyFeed { .. } | ShardQuery::Secrets { .. } | ShardQuery::Counters
+        ShardQuery::KeyFeed { .. }
+            | ShardQuery::Secrets { .. }
+            | ShardQuery::Counters
+            | ShardQuery::SealedSizes
     )
 }
 

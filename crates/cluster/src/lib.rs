@@ -25,6 +25,7 @@
 //! | `peers`, `metadata_sync` | The other nodes, and this node's copy of the metadata |
 //! | `state_file`, `boot` | Save the node state and the metadata, and read the data directory at the start |
 //! | `context` | The time, random numbers, and the queues of the components' effects |
+//! | `resource_budget` | The limits on memory and disk space of each kind of work |
 //! | `calls`, `store_calls` | Requests to other nodes and to the report log's store that await a response |
 //! | `latency_demand` | Whether the driver may handle events once per tick |
 //! | `event` | The inputs and the outputs of the node |
@@ -67,6 +68,7 @@ mod replica;
 mod report_log;
 mod requests;
 mod reserve_file;
+mod resource_budget;
 mod revision_reader;
 mod rollback;
 mod runtime;

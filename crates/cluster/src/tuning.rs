@@ -1,6 +1,7 @@
 //! Internal limits and timeouts.
 
 use crate::ids::LogId;
+use crate::resource_budget::{MemoryUse, ResourceBudget};
 
 /// The interval at which the driver sends [`crate::Event::Tick`].
 pub const TICK_INTERVAL_MS: u64 = 50;
@@ -18,7 +19,7 @@ pub(crate) const MIB: u64 = 1 << 20;
 /// Keeps the metadata log small, since a segment is the unit of truncation.
 const METADATA_SEGMENT_BYTES: u64 = 64 << 10;
 
-/// Size limits. Production uses the defaults; a simulation shrinks them, so that a short run
+/// Size limits. Production uses the defaults, as far as its memory permits; a simulation shrinks them, so that a short run
 /// reaches checkpoints, log truncation and snapshots.
 #[derive(Clone, Debug)]
 pub struct Tuning {
@@ -42,6 +43,15 @@ pub struct Tuning {
 }
 
 impl Tuning {
+    /// Returns the defaults, lowered to what `budget` permits.
+    pub(crate) fn for_budget(budget: &ResourceBudget) -> Self {
+        Self {
+            entry_cache_bytes: budget.get_memory_limit_bytes(MemoryUse::EntryCache),
+            backlog_limit_bytes: budget.get_memory_limit_bytes(MemoryUse::ShardBacklog),
+            ..Self::default()
+        }
+    }
+
     pub(crate) fn get_segment_bytes(&self, log: LogId) -> u64 {
         match log {
             LogId::Metadata => self.segment_bytes.min(METADATA_SEGMENT_BYTES),

@@ -65,6 +65,7 @@ impl Versioned for Request {
             | Self::Replay(_)
             | Self::ReplayInput(_)
             | Self::CommitLog(_)
+            | Self::ReadShard(_, _, ShardQuery::SealedSizes)
             | Self::ReadShard(_, _, ShardQuery::Secrets { .. } | ShardQuery::BarrierProgress) => {
                 FormatVersion::V5
             }

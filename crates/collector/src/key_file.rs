@@ -62,6 +62,13 @@ pub struct KeyEntry {
     pub(crate) seed: [u8; 32],
 }
 
+impl KeyEntry {
+    /// Returns the key, if the entry is from a file of signing keys.
+    pub fn to_signing_key(&self) -> asterism_envelope::SigningKey {
+        asterism_envelope::SigningKey::from_seed(&self.seed)
+    }
+}
+
 impl KeyFile {
     /// Returns the form that [`Self::parse`] reads.
     pub fn to_text(&self) -> Zeroizing<String> {

@@ -267,7 +267,8 @@ impl DedupIndex {
         partition.write_run(&self.files, keys, self.flush_index)
     }
 
-    fn sum_table_bytes(&self) -> usize {
+    /// Returns the size of the tables, whose IDs are in no file yet.
+    pub fn sum_table_bytes(&self) -> usize {
         self.tables.values().map(Table::size_bytes).sum()
     }
 

@@ -177,16 +177,18 @@ impl Simulation {
     ) -> Submission {
         let process = self.get_process_mut(process).expect("the process runs");
         let view = process.view.epochs[&epoch].clone();
-        let mut reports = Vec::new();
-        for index in indexes {
-            append_to_batch(&mut reports, &self.model.reports[index].report.bytes);
-        }
+        // A collector joins the batches of several requests.
+        let reports = Vec::from_iter(indexes.into_iter().map(|index| {
+            let mut batch = Vec::new();
+            append_to_batch(&mut batch, &self.model.reports[index].report.bytes);
+            bytes::Bytes::from(batch)
+        }));
         Submission {
             epoch,
             generation: view.generation,
             metric_count: self.workload.metrics.len() as u32,
-            intake: self.build_intake(&reports, &view),
-            reports: reports.into(),
+            intake: self.build_intake(&reports.concat(), &view),
+            reports,
             timeout: REQUEST_TIMEOUT,
         }
     }

@@ -45,13 +45,13 @@ impl Simulation {
             let may_be_marked = self.may_mark_epoch(epoch);
             // The mark of an epoch that no node has created is a stopped record.
             let is_skipped = record.is_stopped
-                && !self.scenario.has_report_log
+                && (!self.scenario.has_report_log || self.faults.missed_epochs.contains(&epoch))
                 && (self.model.skipped_epochs.contains(&epoch)
                     || (self.hosts.values()).all(|host| !host.observed_epochs.contains(&epoch)));
             assert!(
                 !self.model.is_log_complete
-                    || (!record.is_stopped || is_skipped)
-                        && (!record.is_incomplete || may_be_marked),
+                    || is_skipped
+                    || !record.is_stopped && (!record.is_incomplete || may_be_marked),
                 "node {} shows epoch {epoch} as incomplete or stopped, although the report log is complete",
                 view.node_id
             );
@@ -117,6 +117,7 @@ impl Simulation {
     pub fn verify_final_state(&mut self) {
         let last_epoch =
             EpochVector::from_iter(self.scenario.iterate_epochs(self.now_ms..=self.now_ms));
+        self.recover_after_fork(RECOVERY_TIMEOUT_MS);
         self.run_until("every node is ready", RECOVERY_TIMEOUT_MS, |simulation| {
             simulation.faults.is_idle() && simulation.are_all_ready()
         });
@@ -240,7 +241,10 @@ impl Simulation {
         );
     }
 
-    fn verify_disks(&self, last_epoch: EpochVector) {
+    fn verify_disks(&mut self, last_epoch: EpochVector) {
+        for id in Vec::from_iter(self.hosts.keys().copied()) {
+            self.check_repair_count(id);
+        }
         for (id, host) in &self.hosts {
             let stored_epochs = list_stored_epochs(&host.disk);
             assert!(
@@ -258,7 +262,6 @@ impl Simulation {
                 sizes.sum::<u64>() < MAX_METADATA_BYTES,
                 "node {id} leaks metadata files"
             );
-            self.check_repair_count(*id);
             let gauges = host
                 .process
                 .as_ref()

@@ -18,6 +18,15 @@ use crate::eviction::Registration;
 /// buffers leave unused memory in many size classes of the allocator (`journal/request-memory.md`).
 const BLOCK_SIZE_BYTES: usize = 8 << 10;
 
+/// How [`buffer_body`] holds an incomplete body.
+#[derive(Clone, Copy, Debug)]
+pub enum BodyLayout {
+    /// The memory follows the bytes that have arrived, and a complete body is copied once more.
+    Blocks,
+    /// The first byte allocates the declared length, so the sender must be authenticated.
+    Contiguous,
+}
+
 /// Reads a whole body. A declared length above `max_bytes` is refused before any byte is read.
 ///
 /// Use [`RequestBody::read_to_end`] for a request of an unauthenticated client.
@@ -25,7 +34,7 @@ pub async fn read_body(
     body: impl Body<Data = Bytes>,
     max_bytes: usize,
 ) -> Result<Bytes, BodyError> {
-    buffer_body(body, max_bytes, |_, _| Ok(())).await
+    buffer_body(body, max_bytes, BodyLayout::Blocks, |_, _| Ok(())).await
 }
 
 /// Like [`read_body`], and calls `reserve_memory(body_bytes, memory_bytes)` with the new totals
@@ -34,11 +43,16 @@ pub async fn read_body(
 pub async fn buffer_body<E: From<BodyError>>(
     body: impl Body<Data = Bytes>,
     max_bytes: usize,
+    layout: BodyLayout,
     mut reserve_memory: impl FnMut(usize, usize) -> Result<(), E>,
 ) -> Result<Bytes, E> {
     let mut body = pin!(body);
     let declared_bytes = body.size_hint().upper().unwrap_or(u64::MAX);
     let expected_bytes = declared_bytes.min(max_bytes as u64) as usize;
+    let block_bytes = match layout {
+        BodyLayout::Contiguous if declared_bytes <= max_bytes as u64 => expected_bytes,
+        _ => BLOCK_SIZE_BYTES,
+    };
     let (mut full_blocks, mut block, mut read_bytes) = (Vec::new(), Vec::new(), 0);
     while let Some(mut chunk) = read_chunk(body.as_mut(), read_bytes, max_bytes).await? {
         if read_bytes == 0 && body.is_end_stream() {
@@ -47,10 +61,15 @@ pub async fn buffer_body<E: From<BodyError>>(
         while !chunk.is_empty() {
             if block.len() == block.capacity() {
                 let remaining_bytes = (expected_bytes.saturating_sub(read_bytes)).max(chunk.len());
-                let capacity_bytes = remaining_bytes.min(BLOCK_SIZE_BYTES);
+                let capacity_bytes = remaining_bytes.min(block_bytes.max(BLOCK_SIZE_BYTES));
                 let body_bytes = read_bytes + capacity_bytes;
                 // The blocks, and their copy in the result.
-                reserve_memory(body_bytes, 2 * body_bytes)?;
+                let copy_count = if capacity_bytes > BLOCK_SIZE_BYTES {
+                    1
+                } else {
+                    2
+                };
+                reserve_memory(body_bytes, copy_count * body_bytes)?;
                 full_blocks.push(block);
                 block = Vec::with_capacity(capacity_bytes);
             }
@@ -59,6 +78,9 @@ pub async fn buffer_body<E: From<BodyError>>(
             chunk.advance(size_bytes);
             read_bytes += size_bytes;
         }
+    }
+    if block.len() == read_bytes {
+        return Ok(block.into());
     }
     full_blocks.push(block);
     Ok(full_blocks.concat().into())
@@ -199,7 +221,7 @@ impl MemoryAccount {
             registration: self.0,
         };
         let reserve_memory = |_, memory_bytes| reserved.grow_reservation(memory_bytes);
-        reserved.bytes = buffer_body(body, max_bytes, reserve_memory).await?;
+        reserved.bytes = buffer_body(body, max_bytes, BodyLayout::Blocks, reserve_memory).await?;
         reserved.grow_reservation(reserved.bytes.len())?;
         Ok(reserved)
     }
@@ -297,6 +319,37 @@ mod tests {
     use super::*;
 
     #[tokio::test]
+    async fn contiguous_body_reserves_its_declared_length_once() {
+        struct ChunkedBody(Bytes);
+
+        impl Body for ChunkedBody {
+            type Data = Bytes;
+            type Error = ();
+
+            fn poll_frame(
+                mut self: Pin<&mut Self>,
+                _: &mut Context<'_>,
+            ) -> Poll<Option<Result<Frame<Bytes>, ()>>> {
+                let chunk = (!self.0.is_empty()).then(|| self.0.split_to(1000));
+                Poll::Ready(chunk.map(|chunk| Ok(Frame::data(chunk))))
+            }
+
+            fn size_hint(&self) -> SizeHint {
+                SizeHint::with_exact(self.0.len() as u64)
+            }
+        }
+
+        let content = Bytes::from_iter((0..25_000u32).flat_map(u32::to_le_bytes));
+        let (body, mut reservations) = (ChunkedBody(content.clone()), Vec::new());
+        let result = buffer_body::<BodyError>(body, 1 << 20, BodyLayout::Contiguous, |bytes, _| {
+            reservations.push(bytes);
+            Ok(())
+        });
+        assert!(result.await.unwrap() == content);
+        assert_eq!(reservations, [content.len()]);
+    }
+
+    #[tokio::test]
     async fn body_is_buffered_in_equal_blocks_whatever_its_chunks() {
         let content: Vec<u8> = (0..25_000u32).flat_map(u32::to_le_bytes).collect();
         for chunk_bytes in [1, BLOCK_SIZE_BYTES - 1, BLOCK_SIZE_BYTES, 30_000] {
@@ -304,10 +357,11 @@ mod tests {
                 .map(|chunk| Ok::<_, ()>(Frame::data(Bytes::copy_from_slice(chunk))));
             let body = StreamBody::new(futures::stream::iter(frames));
             let mut reservations = Vec::new();
-            let result = buffer_body::<BodyError>(body, 1 << 20, |body_bytes, _| {
-                reservations.push(body_bytes);
-                Ok(())
-            });
+            let result =
+                buffer_body::<BodyError>(body, 1 << 20, BodyLayout::Blocks, |body_bytes, _| {
+                    reservations.push(body_bytes);
+                    Ok(())
+                });
             assert!(result.await.unwrap() == content);
             let block_count = content.len().div_ceil(BLOCK_SIZE_BYTES);
             let expected = (1..=block_count).map(|count| count * BLOCK_SIZE_BYTES);

@@ -11,6 +11,8 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
+use std::ops::RangeInclusive;
+use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
@@ -35,10 +37,13 @@ use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio_rustls::TlsConnector;
 
+use crate::distant_sockets::{lower_retransmission_timeout, request_bbr, restart_bbr};
 use crate::upstream::{CONNECT_TIMEOUT, UpstreamError, parse_tls_config, watch_tls_config};
 
 /// The size of the request that opens the window of a new connection.
 pub const WARM_UP_BYTES: usize = 512 << 10;
+/// Pacing barely delays a smaller request, and a larger one must leave room on the link for these.
+const BURST_SIZES_BYTES: RangeInclusive<usize> = 8 << 10..=2 << 20;
 const MAX_WARM_UP_COUNT: usize = 4;
 /// The pause after a failed warm-up.
 const WARM_UP_RETRY_DELAY: Duration = Duration::from_secs(60);
@@ -59,6 +64,7 @@ pub struct ConnectionPool {
     tls_config: watch::Receiver<Arc<ClientConfig>>,
     timeout: Duration,
     max_response_bytes: usize,
+    has_rotation: bool,
     /// By base URL.
     servers: Mutex<BTreeMap<String, Server>>,
 }
@@ -82,6 +88,8 @@ struct Connection {
     /// The settings at its start. A change of the CA file ends it.
     tls_config: Arc<ClientConfig>,
     largest_request_bytes: usize,
+    /// That of the socket in `driver`, if the server is distant.
+    distant_descriptor: Option<RawFd>,
     warm_token: Option<Arc<()>>,
     last_use: Instant,
 }
@@ -98,6 +106,7 @@ impl ConnectionPool {
         Ok(Self {
             tls_config: watch_tls_config(urls, ca_certificate_path)?,
             timeout,
+            has_rotation: true,
             max_response_bytes: MAX_RESPONSE_BYTES,
             servers: Mutex::default(),
         })
@@ -112,6 +121,7 @@ impl ConnectionPool {
         Ok(Self {
             tls_config: watch::channel(parse_tls_config(urls, ca_certificate)?).1,
             timeout,
+            has_rotation: true,
             max_response_bytes: MAX_RESPONSE_BYTES,
             servers: Mutex::default(),
         })
@@ -121,6 +131,14 @@ impl ConnectionPool {
     pub fn with_response_limit(self, max_response_bytes: usize) -> Self {
         Self {
             max_response_bytes,
+            ..self
+        }
+    }
+
+    /// Prefers the connection that was used last, so that the surplus ones of a burst time out.
+    pub fn without_rotation(self) -> Self {
+        Self {
+            has_rotation: false,
             ..self
         }
     }
@@ -135,7 +153,7 @@ impl ConnectionPool {
     ) -> io::Result<Response<Bytes>> {
         let size_bytes = body.iter().map(Bytes::len).sum();
         let connection = self.update_server(base_url, |server| {
-            server.take_connection(size_bytes, &self.tls_config.borrow())
+            server.take_connection(size_bytes, self.has_rotation, &self.tls_config.borrow())
         })?;
         self.send_request(base_url, connection, path, headers, body)
             .await
@@ -218,13 +236,14 @@ impl ConnectionPool {
             server.round_trip
         })?;
         socket.set_nodelay(true)?;
-        if round_trip >= MIN_DISTANT_ROUND_TRIP {
+        let distant_descriptor = (round_trip >= MIN_DISTANT_ROUND_TRIP).then(|| socket.as_raw_fd());
+        if distant_descriptor.is_some() {
             request_bbr(&socket);
             lower_retransmission_timeout(&socket);
         }
         let tls_config = self.tls_config.borrow().clone();
         if url.scheme() == "http" {
-            return Connection::start(socket, tls_config).await;
+            return Connection::start(socket, tls_config, distant_descriptor).await;
         }
         let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
         let connector = TlsConnector::from(tls_config.clone());
@@ -233,6 +252,7 @@ impl ConnectionPool {
         Connection::start(
             connector.connect_with(name, socket, set_limit).await?,
             tls_config,
+            distant_descriptor,
         )
         .await
     }
@@ -270,18 +290,22 @@ impl ConnectionPool {
 }
 
 impl Server {
-    /// Returns the open connection that needs the fewest round trips for `size_bytes`, and has rested longest.
+    /// Returns the open connection that needs the fewest round trips for `size_bytes`. With
+    /// `has_rotation`, it is the one of those that has rested longest.
     fn take_connection(
         &mut self,
         size_bytes: usize,
+        has_rotation: bool,
         tls_config: &Arc<ClientConfig>,
     ) -> Option<Connection> {
         loop {
             let connections = self.idle_connections.iter().enumerate();
-            let (index, _) = connections.min_by_key(|(_, connection)| {
-                (size_bytes / connection.largest_request_bytes.max(1))
-                    .max(1)
-                    .ilog2()
+            let (index, _) = connections.min_by_key(|&(index, connection)| {
+                let growth_factor = size_bytes / connection.largest_request_bytes.max(1);
+                (
+                    growth_factor.max(1).ilog2(),
+                    if has_rotation { index } else { !index },
+                )
             })?;
             let mut connection = self.idle_connections.remove(index);
             if Arc::ptr_eq(&connection.tls_config, tls_config) && connection.is_reusable() {
@@ -330,6 +354,7 @@ impl Connection {
     async fn start(
         stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
         tls_config: Arc<ClientConfig>,
+        distant_descriptor: Option<RawFd>,
     ) -> io::Result<Self> {
         let (sender, driver) = handshake(TokioIo::new(stream))
             .await
@@ -339,6 +364,7 @@ impl Connection {
             driver: driver.boxed(),
             tls_config,
             largest_request_bytes: 0,
+            distant_descriptor,
             warm_token: None,
             last_use: Instant::now(),
         })
@@ -359,6 +385,12 @@ impl Connection {
         max_response_bytes: usize,
     ) -> io::Result<(Response<Bytes>, Option<Self>)> {
         let size_bytes: usize = body.iter().map(Bytes::len).sum();
+        if let Some(descriptor) = self.distant_descriptor
+            && BURST_SIZES_BYTES.contains(&size_bytes)
+        {
+            // SAFETY: `driver` owns the socket, and a connection whose driver has ended gets no request.
+            restart_bbr(unsafe { BorrowedFd::borrow_raw(descriptor) });
+        }
         self.largest_request_bytes = self.largest_request_bytes.max(size_bytes);
         let frames = Vec::from_iter(body.into_iter().map(|part| Ok(Frame::data(part))));
         let mut request = Request::post([url.path().trim_end_matches('/'), path].concat())
@@ -385,42 +417,6 @@ impl Connection {
             }
         }
     }
-}
-
-/// With the usual default, CUBIC, a loss of 1% limits a connection to 120 kB/s at 150 ms.
-fn request_bbr(socket: &TcpStream) {
-    #[cfg(target_os = "linux")]
-    if let Err(error) = socket2::SockRef::from(socket).set_tcp_congestion(b"bbr") {
-        static WARNING: std::sync::Once = std::sync::Once::new();
-        WARNING.call_once(|| {
-            tracing::warn!(%error, "cannot use BBR for a distant server; add bbr to net.ipv4.tcp_allowed_congestion_control");
-        });
-    }
-    #[cfg(not(target_os = "linux"))]
-    let _ = socket;
-}
-
-/// A lost retransmission is repeated only after a timeout, by default the round trip plus 200 ms.
-/// Linux before 6.15 refuses the option, and keeps that default.
-fn lower_retransmission_timeout(socket: &TcpStream) {
-    #[cfg(target_os = "linux")]
-    {
-        const TCP_RTO_MIN_US: libc::c_int = 45;
-        /// Just above the delay of an acknowledgement.
-        const MARGIN_US: libc::c_int = 50_000;
-        // SAFETY: The descriptor is open, and the pointer and the size are those of one `c_int`.
-        unsafe {
-            libc::setsockopt(
-                std::os::fd::AsRawFd::as_raw_fd(socket),
-                libc::IPPROTO_TCP,
-                TCP_RTO_MIN_US,
-                std::ptr::from_ref(&MARGIN_US).cast(),
-                size_of_val(&MARGIN_US) as libc::socklen_t,
-            )
-        };
-    }
-    #[cfg(not(target_os = "linux"))]
-    let _ = socket;
 }
 
 #[cfg(test)]
@@ -489,6 +485,18 @@ mod tests {
         ] {
             assert_eq!(post_bytes(&pool, &url, size_bytes).await, expected);
         }
+    }
+
+    #[tokio::test]
+    async fn pool_without_rotation_leaves_surplus_connections_idle() {
+        let (url, _) = start_server("127.0.0.1:0", &CancellationToken::new());
+        let pool = Arc::into_inner(create_pool(&url))
+            .unwrap()
+            .without_rotation();
+        let connections = tokio::join!(post_bytes(&pool, &url, 10), post_bytes(&pool, &url, 10));
+        assert_ne!(connections.0, connections.1);
+        let expected = post_bytes(&pool, &url, 10).await;
+        assert_eq!(post_bytes(&pool, &url, 10).await, expected);
     }
 
     #[tokio::test]

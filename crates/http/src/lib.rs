@@ -27,6 +27,8 @@ mod connection;
 #[cfg(feature = "upstream")]
 pub mod connection_pool;
 pub mod cors;
+#[cfg(feature = "upstream")]
+mod distant_sockets;
 mod eviction;
 mod fast_path;
 mod handshake_queue;
@@ -43,7 +45,9 @@ mod tls;
 pub mod upstream;
 mod workers;
 
-pub use body::{BodyError, MemoryAccount, RequestBody, buffer_body, discard_body, read_body};
+pub use body::{
+    BodyError, BodyLayout, MemoryAccount, RequestBody, buffer_body, discard_body, read_body,
+};
 pub use client_address::{AddressResolver, ClientAddress, ProxyConfigError};
 pub use compression::{CompressibleJson, ContentCoding};
 pub use config::{

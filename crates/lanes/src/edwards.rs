@@ -7,6 +7,14 @@ use crate::field::lazy::{Factor, Product};
 use crate::field::{Element, Multiplier};
 use crate::vector::{MAX_LANE_COUNT, Vector};
 
+/// Twice the curve's constant d.
+const D_2: [u64; 4] = [
+    0xebd6_9b94_26b2_f159,
+    0x00e0_149a_8283_b156,
+    0x198e_80f2_eef3_d130,
+    0x2406_d9dc_56df_fce7,
+];
+
 /// Extended coordinates: x = X/Z, y = Y/Z and xy = T/Z. Each is carried.
 #[derive(Clone, Copy)]
 pub(crate) struct Point<M: Multiplier> {
@@ -56,23 +64,49 @@ impl<M: Multiplier> Point<M> {
         M::Vector::call(
             #[inline(always)]
             || {
-                // Negating a point swaps Y + X with Y - X, and changes the sign of `c`.
-                let [sum, difference, z_2, t_2d] = addend.0.each_ref().map(Factor::new);
-                let (y, x) = (Product::new(&self.y), Product::new(&self.x));
-                let a = (y.subtract(&x)).multiply(&Factor::select(is_negative, &sum, &difference));
-                let b = (y.add(&x)).multiply(&Factor::select(is_negative, &difference, &sum));
-                let (e, h) = (b.subtract(&a), b.add(&a));
-                let c = Factor::new(&self.t).multiply(&t_2d);
-                let d = Factor::new(&self.z).multiply(&z_2);
-                let (f, g) = (d.subtract(&c), d.add(&c));
-                self.x = e.multiply_and_carry(&Factor::select(is_negative, &g, &f));
-                self.y = h.multiply_and_carry(&Factor::select(is_negative, &f, &g));
-                self.z = f.multiply_and_carry(&g);
-                if updates_t {
-                    self.t = e.multiply_and_carry(&h);
-                }
+                self.add_factors(
+                    &addend.0.each_ref().map(Factor::new),
+                    is_negative,
+                    updates_t,
+                )
             },
         )
+    }
+
+    /// Adds a point that is added only once, and so need not be stored as an [`Addend`].
+    #[inline(always)]
+    pub fn add_point(&mut self, other: &Self) {
+        M::Vector::call(
+            #[inline(always)]
+            || {
+                let (x, z) = (Product::new(&other.x), Product::<M, false>::new(&other.z));
+                let t_2d =
+                    Factor::new(&other.t).multiply::<false>(&Factor::new(&Element::splat(&D_2)));
+                let y = Product::new(&other.y);
+                let factors = [y.add(&x), y.subtract(&x), z.add(&z), t_2d.to_factor()];
+                self.add_factors(&factors, M::Vector::splat(0), true);
+            },
+        )
+    }
+
+    /// `factors` are those of an [`Addend`].
+    #[inline(always)]
+    fn add_factors(&mut self, factors: &[Factor<M>; 4], is_negative: M::Vector, updates_t: bool) {
+        // Negating a point swaps Y + X with Y - X, and changes the sign of `c`.
+        let [sum, difference, z_2, t_2d] = factors;
+        let (y, x) = (Product::new(&self.y), Product::new(&self.x));
+        let a = (y.subtract(&x)).multiply(&Factor::select(is_negative, sum, difference));
+        let b = (y.add(&x)).multiply(&Factor::select(is_negative, difference, sum));
+        let (e, h) = (b.subtract(&a), b.add(&a));
+        let c = Factor::new(&self.t).multiply(t_2d);
+        let d = Factor::new(&self.z).multiply(z_2);
+        let (f, g) = (d.subtract(&c), d.add(&c));
+        self.x = e.multiply_and_carry(&Factor::select(is_negative, &g, &f));
+        self.y = h.multiply_and_carry(&Factor::select(is_negative, &f, &g));
+        self.z = f.multiply_and_carry(&g);
+        if updates_t {
+            self.t = e.multiply_and_carry(&h);
+        }
     }
 
     #[inline(always)]
@@ -82,17 +116,11 @@ impl<M: Multiplier> Point<M> {
 
     #[inline(always)]
     pub fn to_addend(self) -> Addend<M> {
-        let d_2 = Element::splat(&[
-            0xebd6_9b94_26b2_f159,
-            0x00e0_149a_8283_b156,
-            0x198e_80f2_eef3_d130,
-            0x2406_d9dc_56df_fce7,
-        ]);
         Addend([
             (self.y + self.x).carry(),
             (self.y - self.x).carry(),
             (self.z + self.z).carry(),
-            (self.t * d_2),
+            self.t * Element::splat(&D_2),
         ])
     }
 

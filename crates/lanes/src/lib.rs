@@ -15,6 +15,7 @@
 //! An arithmetic defect must not become an oracle for a key:
 //!
 //! - `tests::bounds` runs the formulas on intervals, which proves that no limb overflows.
+//! - `tests::scheduled_step` proves that the one assembly routine performs the operations of its formula.
 //! - `tests::differential` compares each backend with the libraries.
 //! - `tests::constant_time` single-steps the machine code, and compares every instruction address
 //!   and data address between keys.

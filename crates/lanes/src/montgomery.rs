@@ -76,8 +76,44 @@ impl<V: Vector> Scalars<V> {
     }
 }
 
-/// Returns X and Z of the product, and then those of the product plus the point, all carried. The
-/// names are the RFC's.
+/// Machine code that performs exactly the operations of [`LadderPoints::run_step`], in a faster order.
+pub(crate) type ScheduledStep<M> =
+    fn(&mut LadderPoints<M>, &<M as Multiplier>::FixedFactor, &<M as Multiplier>::Vector);
+
+/// The two multiples of the input point. The names are the RFC's.
+#[derive(Clone, Copy)]
+#[repr(C)]
+pub(crate) struct LadderPoints<M: Multiplier> {
+    pub x_2: Product<M, true>,
+    pub z_2: Product<M, false>,
+    pub x_3: Product<M, true>,
+    pub z_3: Product<M, false>,
+}
+
+impl<M: Multiplier> LadderPoints<M> {
+    #[inline(always)]
+    pub fn run_step(&mut self, x_1: &M::FixedFactor, swap: M::Vector) {
+        let (a, b) = (self.x_2.add(&self.z_2), self.x_2.subtract(&self.z_2));
+        let (c, d) = (self.x_3.add(&self.z_3), self.x_3.subtract(&self.z_3));
+        // The addition is symmetric in its two points, so only the doubling needs the swap.
+        let aa = Factor::select(swap, &c, &a).square::<true>();
+        let bb = Factor::select(swap, &d, &b).square();
+        let da = d.multiply::<true>(&a);
+        let e = aa.subtract(&bb);
+        let cb = c.multiply(&b);
+        let f = aa.add_multiple(&e, A24);
+        let (aa, bb) = (aa.to_factor(), bb.to_factor());
+        let (sum, difference) = (da.add(&cb), da.subtract(&cb));
+        self.x_2 = aa.multiply(&bb);
+        let difference_squared = difference.square::<false>();
+        self.z_2 = e.multiply(&f);
+        let difference_squared = difference_squared.to_factor();
+        self.x_3 = sum.square();
+        self.z_3 = difference_squared.multiply_fixed(x_1);
+    }
+}
+
+/// Returns X and Z of the product, and then those of the product plus the point, all carried.
 #[inline(always)]
 pub(crate) fn run_ladder<M: Multiplier>(
     scalars: &Scalars<M::Vector>,
@@ -87,36 +123,24 @@ pub(crate) fn run_ladder<M: Multiplier>(
     M::Vector::call(
         #[inline(always)]
         || {
-            let (mut x_2, mut z_2) = (
-                Product::<M, true>::new(&Element::one()),
-                Product::new(&Element::zero()),
-            );
-            let (mut x_3, mut z_3) = (Product::<M, true>::new(x_1), Product::new(&Element::one()));
+            let mut points = LadderPoints::<M> {
+                x_2: Product::new(&Element::one()),
+                z_2: Product::new(&Element::zero()),
+                x_3: Product::new(x_1),
+                z_3: Product::new(&Element::one()),
+            };
             let x_1 = M::prepare_factor(&x_1.0);
             let mut previous_bit = M::Vector::splat(0);
             for index in (0..bit_count).rev() {
                 let bit = scalars.get_bits(index, 1);
                 let swap = bit.add(previous_bit).mask_equal(1);
                 previous_bit = bit;
-
-                let (a, b) = (x_2.add(&z_2), x_2.subtract(&z_2));
-                let (c, d) = (x_3.add(&z_3), x_3.subtract(&z_3));
-                // The addition is symmetric in its two points, so only the doubling needs the swap.
-                let aa = Factor::select(swap, &c, &a).square::<true>();
-                let bb = Factor::select(swap, &d, &b).square();
-                let da = d.multiply::<true>(&a);
-                let e = aa.subtract(&bb);
-                let cb = c.multiply(&b);
-                let f = aa.add_multiple(&e, A24);
-                let (aa, bb) = (aa.to_factor(), bb.to_factor());
-                let (sum, difference) = (da.add(&cb), da.subtract(&cb));
-                x_2 = aa.multiply(&bb);
-                let difference_squared = difference.square::<false>();
-                z_2 = e.multiply(&f);
-                let difference_squared = difference_squared.to_factor();
-                x_3 = sum.square();
-                z_3 = difference_squared.multiply_fixed(&x_1);
+                match M::SCHEDULED_LADDER_STEP {
+                    Some(run_step) => run_step(&mut points, &x_1, &swap),
+                    None => points.run_step(&x_1, swap),
+                }
             }
+            let LadderPoints { x_2, z_2, x_3, z_3 } = points;
             let swap = previous_bit.mask_equal(1);
             let (x_2, z_2) = (x_2.to_element(), z_2.to_element());
             let (x_3, z_3) = (x_3.to_element(), z_3.to_element());

@@ -26,35 +26,40 @@ pub(crate) fn sum_random_pairs<M: Multiplier>(
     for factor in &mut lane_factors {
         factor[..8].copy_from_slice(&generate_factor().to_le_bytes());
     }
-    let left = sum_vectors(left, &vector_factors);
-    sum_weighted_pairs(
-        &[left],
-        &[sum_vectors(right, &vector_factors)],
-        &lane_factors,
-    )
+    let [left, right] = sum_vectors([left, right], &vector_factors);
+    sum_weighted_pairs(&[left], &[right], &lane_factors)
 }
 
-/// Reduces the largest of the nonzero `factors` until none is left, using aP + bQ = (a - b)P + b(P + Q).
+/// Returns the weighted sum of each of `lists`. It reduces the largest of the nonzero `factors` until
+/// none is left, using aP + bQ = (a - b)P + b(P + Q).
 #[inline(always)]
-pub(crate) fn sum_vectors<M: Multiplier>(mut points: Vec<Point<M>>, factors: &[u64]) -> Point<M> {
+pub(crate) fn sum_vectors<M: Multiplier>(
+    mut lists: [Vec<Point<M>>; 2],
+    factors: &[u64],
+) -> [Point<M>; 2] {
     M::Vector::call(
         #[inline(always)]
         || {
             let mut terms = BinaryHeap::from_iter(factors.iter().copied().zip(0_usize..));
-            let mut sum = Point::identity();
+            let mut sums = [Point::identity(); 2];
             while let Some((mut factor, index)) = terms.pop() {
-                let point = &mut points[index];
                 match terms.peek() {
                     Some(&(next_factor, next_index)) if factor / 4 < next_factor => {
-                        let addend = point.to_addend();
-                        points[next_index].add(&addend);
+                        for points in &mut lists {
+                            let [next_point, point] = (points
+                                .get_disjoint_mut([next_index, index]))
+                            .expect("each term has its own point");
+                            next_point.add_point(point);
+                        }
                         factor -= next_factor;
                     }
                     _ => {
-                        if factor % 2 == 1 {
-                            sum.add(&point.to_addend());
+                        for (sum, points) in sums.iter_mut().zip(&mut lists) {
+                            if factor % 2 == 1 {
+                                sum.add_point(&points[index]);
+                            }
+                            points[index].double();
                         }
-                        point.double();
                         factor /= 2;
                     }
                 }
@@ -62,7 +67,7 @@ pub(crate) fn sum_vectors<M: Multiplier>(mut points: Vec<Point<M>>, factors: &[u
                     terms.push((factor, index));
                 }
             }
-            sum
+            sums
         },
     )
 }

@@ -8,7 +8,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use asterism_cluster_api::{
     Cluster, ClusterView, EpochState, EpochView, MetricRecord, NodeFault, ReadError, Unavailable,
 };
-use asterism_protocol::{Epoch, Metric, Mode, Schedule};
+use asterism_protocol::{AttributeOrder, Epoch, Metric, Mode, Schedule};
 use asterism_shard::{MetricCounters, RowPage, ShardCounters, ShardId, ShardQuery, ShardResponse};
 use futures::future::try_join_all;
 use tokio::time::timeout;
@@ -226,12 +226,13 @@ impl MetricSource {
         attributes.filter_map(|(depth, attribute)| names.contains(&attribute.name).then_some(depth))
     }
 
-    /// Returns whether a row at `depth` or above that leads to `prefix` or continues it is hidden.
-    pub fn has_hidden_rows(&self, prefix: &[String], depth: usize) -> bool {
-        let mut rows = self.get_record().hidden_rows.iter();
-        rows.any(|row| {
-            row.len() <= depth && row.iter().zip(prefix).all(|(left, right)| left == right)
-        })
+    /// Returns the metric's further attribute orders.
+    pub fn list_orders(&self) -> Vec<(Self, AttributeOrder<'_>)> {
+        let metrics = (0..).zip(&self.epoch.view.metrics);
+        Vec::from_iter(metrics.filter_map(|(index, other)| {
+            let order = self.metric().match_order(other)?;
+            Some((self.epoch.open_metric(index), order))
+        }))
     }
 
     /// Whether its counts are of a sample, and nothing about its sealed reports may be shown.

@@ -3,7 +3,7 @@
 //! Each version is counted and thresholded by itself, so a join only combines published figures. A
 //! client that is updated during an epoch may report both versions, so their clients do not add up.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use asterism_protocol::{Attribute, Metric};
@@ -87,16 +87,7 @@ fn convert_selection(selection: &Selection, from: &Metric, to: &Metric) -> Optio
             .all(|value| is_common_value(attributes, value));
         (buckets == other_buckets && has_values).then_some(index + 1)
     };
-    let prefix_filters = (1..).zip(selection.prefix.iter().map(|value| [value.clone()].into()));
-    let filters = (prefix_filters.chain(selection.filters.clone()))
-        .map(|(depth, values)| Some((convert_depth(depth, &values)?, values)));
-    let mut converted = Selection {
-        prefix: Vec::new(),
-        depth: convert_depth(selection.depth, &BTreeSet::new())?,
-        filters: filters.collect::<Option<BTreeMap<_, _>>>()?,
-    };
-    converted.extend_prefix();
-    Some(converted)
+    selection.convert_depths(convert_depth)
 }
 
 /// A fallback stands for all unlisted values, so it is common only if both list the same others.
@@ -232,7 +223,7 @@ mod tests {
             selection: Selection {
                 prefix: Vec::new(),
                 depth: 1,
-                filters: BTreeMap::new(),
+                filters: Default::default(),
             },
             has_values: vec![true],
         }

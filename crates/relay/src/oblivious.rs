@@ -1,8 +1,12 @@
 //! Oblivious HTTP: forwards the body of a request, and nothing else of it, to a gateway.
 
+use std::io;
+
 use asterism_http::upstream::{HttpVersion, describe_root_cause};
 use asterism_http::{BodyError, MemoryAccount, Problem, Request, Response, StatusCode, ohttp};
 use bytes::Bytes;
+use futures::TryFutureExt;
+use reqwest::Method;
 use reqwest::header::{CACHE_CONTROL, CONTENT_TYPE, RETRY_AFTER};
 
 use crate::gateways::Gateways;
@@ -23,18 +27,26 @@ pub(crate) async fn forward_request(
     body: Bytes,
     memory: MemoryAccount,
 ) -> Result<Response, Problem> {
-    let result = gateways.post_request(HttpVersion::Negotiated, ohttp::GATEWAY_PATH, |request| {
-        request
-            .header(CONTENT_TYPE, ohttp::REQUEST_MEDIA_TYPE)
-            .body(body.clone())
+    let result = gateways.post_request(|url| {
+        let (version, path) = (HttpVersion::Negotiated, ohttp::GATEWAY_PATH);
+        let response = (gateways
+            .upstream
+            .build_request(version, Method::POST, &url, path))
+        .header(CONTENT_TYPE, ohttp::REQUEST_MEDIA_TYPE)
+        .body(body.clone())
+        .send();
+        response.map_err(|error| match error.is_timeout() {
+            true => io::Error::new(io::ErrorKind::TimedOut, error.without_url()),
+            false => io::Error::other(error.without_url()),
+        })
     });
     let upstream = result.await.map_err(|error| {
-        let status = if error.is_timeout() {
+        let status = if error.kind() == io::ErrorKind::TimedOut {
             StatusCode::GATEWAY_TIMEOUT
         } else {
             StatusCode::BAD_GATEWAY
         };
-        let cause = describe_root_cause(&error.without_url());
+        let cause = describe_root_cause(&error);
         Problem::new(status, format!("request to the gateway failed: {cause}"))
     })?;
     if upstream.status() == StatusCode::UNAUTHORIZED {

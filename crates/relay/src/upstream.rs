@@ -1,18 +1,25 @@
 //! The servers that a relay calls: the collectors, and its peers.
 
+use std::io;
 use std::path::Path;
 use std::time::Duration;
 
 use asterism_credentials::{TokenFile, TokenFileError};
 use asterism_envelope::RelayReport;
+use asterism_http::connection_pool::ConnectionPool;
 use asterism_http::upstream::{HttpVersion, ReloadingClient, UpstreamError, build_url};
 use asterism_protocol::is_confidential_hop;
-use reqwest::header::AUTHORIZATION;
-use reqwest::{Method, RequestBuilder};
+use bytes::Bytes;
+use reqwest::header::{AUTHORIZATION, HeaderMap};
+use reqwest::{Method, RequestBuilder, Response};
+
+/// The body of a collector's response to a batch is at most a problem document.
+const MAX_BATCH_RESPONSE_BYTES: usize = 64 << 10;
 
 /// Servers that share a CA and a token.
 pub(crate) struct Upstream {
     client: ReloadingClient,
+    batch_connections: ConnectionPool,
     token_file: Option<TokenFile>,
 }
 
@@ -26,6 +33,9 @@ impl Upstream {
         let urls = Vec::from_iter(base_urls.iter().flat_map(|url| url.parse()));
         Ok(Self {
             client: ReloadingClient::watch(&urls, ca_certificate_path, timeout)?,
+            batch_connections: ConnectionPool::new(&urls, ca_certificate_path, timeout)?
+                .with_response_limit(MAX_BATCH_RESPONSE_BYTES)
+                .without_rotation(),
             token_file,
         })
     }
@@ -35,6 +45,22 @@ impl Upstream {
         let authorization = self.token_file.as_ref()?.get_authorization()?;
         let token = authorization.as_bytes().strip_prefix(b"Bearer ")?;
         Some(RelayReport::compute_token_fingerprint(token))
+    }
+
+    /// Posts `batch` with the newest token, on a connection of its own that suits any distance.
+    pub async fn post_batch(
+        &self,
+        base_url: &str,
+        path: &str,
+        batch: Bytes,
+    ) -> io::Result<Response> {
+        let authorization = self
+            .token_file
+            .as_ref()
+            .and_then(TokenFile::get_authorization);
+        let headers = HeaderMap::from_iter(authorization.map(|value| (AUTHORIZATION, value)));
+        let response = (self.batch_connections).post_request(base_url, path, headers, vec![batch]);
+        Ok(response.await?.into())
     }
 
     /// Starts a request with the newest token.
@@ -74,4 +100,33 @@ pub(crate) fn watch_token_file(path: &Path) -> Result<TokenFile, TokenFileError>
         return Err(TokenFileError::Empty(path.into()));
     }
     Ok(file)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn oversized_response_to_a_batch_is_not_buffered() {
+        for (size_bytes, expected) in [(1 << 10, true), (1 << 20, false)] {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let urls = [format!("http://{}", listener.local_addr().unwrap())];
+            let upstream = Upstream::new(&urls, None, None, Duration::from_secs(30)).unwrap();
+            let serve_request = async {
+                let (mut socket, _) = listener.accept().await.unwrap();
+                // The response must follow the request.
+                socket.read_u8().await.unwrap();
+                let head = format!("HTTP/1.1 503 \r\ncontent-length: {size_bytes}\r\n\r\n");
+                // The relay may close the connection before the end of the body.
+                _ = (socket.write_all(&[head.into_bytes(), vec![0; size_bytes]].concat())).await;
+                socket
+            };
+            let request = upstream.post_batch(&urls[0], "/", Bytes::new());
+            let (result, _socket) = tokio::join!(request, serve_request);
+            assert_eq!(result.is_ok(), expected, "size_bytes={size_bytes}");
+        }
+    }
 }

@@ -188,6 +188,11 @@ impl SealedStore {
             .sum()
     }
 
+    /// Returns the size of the layers that are in no file yet.
+    pub fn get_unsaved_bytes(&self) -> usize {
+        self.memtable.get_used_bytes()
+    }
+
     /// Returns about the size of the groups that have 256 KiB or more in one run.
     pub fn get_large_group_bytes(&self) -> u64 {
         self.runs.iter().map(Run::get_large_group_bytes).sum()

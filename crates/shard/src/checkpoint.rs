@@ -1,6 +1,6 @@
 //! The root file of a checkpoint: `u32le(version) || postcard(root)`, from version 2 on
-//! `|| postcard(uncounted reports)`, from version 3 on `|| postcard(retry queue)`, and from version 4
-//! on `|| postcard(work of the retries by metric)`.
+//! `|| postcard(uncounted reports)`, from version 3 on `|| postcard(retry queue)`, from version 4
+//! on `|| postcard(work of the retries by metric)`, and from version 5 on `|| postcard(sealed sizes)`.
 //!
 //! It holds the small state in full, and references the immutable files of the large components.
 
@@ -48,6 +48,10 @@ pub(crate) fn write_root(
         }
         None => postcard::to_stdvec(root),
     };
+    let content = content.and_then(|content| match identity.has_sealed_sizes() {
+        true => postcard::to_extend(&state.sealed_sizes_bytes, content),
+        false => Ok(content),
+    });
     let content = content.expect("the state serializes into a vector without error");
     write_file(files, identity.version.0.into(), &content)
 }
@@ -77,6 +81,7 @@ pub(crate) fn read_root(
     }
     root.state.channels.restore_outboxes();
     (root.state.uncounted_reports).set_metric_count(root.state.metrics.len());
+    (root.state.sealed_sizes_bytes).resize(root.state.metrics.len(), 0);
     Ok(root)
 }
 
@@ -90,12 +95,18 @@ fn decode_root(
         (root.state.uncounted_reports, unread) = postcard::take_from_bytes(unread)?;
     }
     if identity.has_retry_queue() {
-        let (mut retries, unread): (RetryQueue, _) = postcard::take_from_bytes(unread)?;
+        let mut retries: RetryQueue;
+        (retries, unread) = postcard::take_from_bytes(unread)?;
         if identity.has_fair_retries() {
-            retries.metric_work_us = Some(postcard::from_bytes(unread)?);
+            let work_us;
+            (work_us, unread) = postcard::take_from_bytes(unread)?;
+            retries.metric_work_us = Some(work_us);
         }
         retries.restore_order();
         root.state.retries = Some(retries);
+    }
+    if identity.has_sealed_sizes() {
+        root.state.sealed_sizes_bytes = postcard::from_bytes(unread)?;
     }
     Ok(root)
 }

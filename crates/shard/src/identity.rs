@@ -56,6 +56,11 @@ impl ShardIdentity {
         self.version >= FormatVersion::V5
     }
 
+    /// Returns whether checkpoints hold the sealed size of each metric.
+    pub(crate) fn has_sealed_sizes(&self) -> bool {
+        self.version >= FormatVersion::V5
+    }
+
     /// Returns whether the metrics get equal parts of the work of retries.
     pub(crate) fn has_fair_retries(&self) -> bool {
         self.version >= FormatVersion::V4

@@ -44,6 +44,8 @@ pub enum ShardQuery {
     },
     /// Requests the progress of all work that a report causes.
     BarrierProgress,
+    /// Requests the size of all layers that each metric has stored sealed. A reveal does not lower it.
+    SealedSizes,
 }
 
 /// The answer to the [`ShardQuery`] variant of the same name.
@@ -68,6 +70,8 @@ pub enum ShardResponse {
         /// Whether a reveal is queued, other than the retry of a failed one.
         has_reveals: bool,
     },
+    /// The sizes in bytes, by metric index.
+    SealedSizes(Vec<u64>),
 }
 
 /// Lets a reader wait until the rows include every delta that existed at some time. A result file
@@ -83,6 +87,11 @@ pub struct DeltaProgress {
 }
 
 impl ShardQuery {
+    /// Returns whether any replica may answer, although it may lag.
+    pub fn permits_stale_read(&self) -> bool {
+        matches!(self, Self::KeyFeed { .. } | Self::SealedSizes)
+    }
+
     /// Returns whether users see the answer, so that it must never be lower than an earlier one.
     pub fn is_published(&self) -> bool {
         matches!(

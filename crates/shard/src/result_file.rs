@@ -101,6 +101,7 @@ impl ResultFile {
             }
             ShardQuery::DeltaProgress => ShardResponse::DeltaProgress(Default::default()),
             ShardQuery::Secrets { .. } => ShardResponse::Secrets(Default::default()),
+            ShardQuery::SealedSizes => ShardResponse::SealedSizes(Vec::new()),
             ShardQuery::BarrierProgress => ShardResponse::BarrierProgress {
                 channels: Default::default(),
                 has_reveals: false,

@@ -54,12 +54,15 @@ pub(crate) struct ShardState {
     /// It follows the root in a checkpoint, if the shard `has_metric_counters`.
     #[serde(skip)]
     pub uncounted_reports: UncountedReports,
+    /// See [`ShardQuery::SealedSizes`]. It ends a checkpoint, if the shard `has_sealed_sizes`.
+    #[serde(skip)]
+    pub sealed_sizes_bytes: Vec<u64>,
     pub channels: Channels,
     /// By the shard that deduplicates their reports.
     pub withheld_layers: Vec<WithheldLayers>,
     pub combiner: Combiner,
     pub reveals: RevealSchedule,
-    /// Present if the shard `has_retry_queue`. It comes last in a checkpoint.
+    /// Present if the shard `has_retry_queue`. It follows `uncounted_reports` in a checkpoint.
     #[serde(skip)]
     pub retries: Option<RetryQueue>,
     pub is_intake_closed: bool,
@@ -198,6 +201,11 @@ impl Shard {
         2 * self.tally.store.get_large_group_bytes()
     }
 
+    /// Returns the size of the report IDs and sealed layers that the next checkpoint will write.
+    pub fn get_unsaved_bytes(&self) -> u64 {
+        (self.tally.store.get_unsaved_bytes() + self.deduplicator.index.sum_table_bytes()) as u64
+    }
+
     /// Describes the applied state for a recovery, in time proportional to the backlog.
     pub fn create_audit(&self) -> ShardAudit {
         let router = Router::new(&self.identity);
@@ -233,6 +241,9 @@ impl Shard {
                 channels: self.state.get_delta_progress(),
                 has_reveals: self.state.reveals.iterate_groups().next().is_some(),
             },
+            ShardQuery::SealedSizes => {
+                ShardResponse::SealedSizes(self.state.sealed_sizes_bytes.clone())
+            }
             ShardQuery::MetricCounters(_) if !self.identity.has_metric_counters() => {
                 ShardResponse::MetricCounters(None)
             }
@@ -303,6 +314,7 @@ impl Shard {
             None => self.count_malformed_command(),
         }
         (self.state.uncounted_reports).set_metric_count(self.state.metrics.len());
+        (self.state.sealed_sizes_bytes).resize(self.state.metrics.len(), 0);
     }
 
     fn count_malformed_command(&mut self) {
@@ -413,6 +425,7 @@ impl ShardState {
             metrics: Vec::new(),
             counters: ShardCounters::default(),
             uncounted_reports: UncountedReports::default(),
+            sealed_sizes_bytes: Vec::new(),
             channels: Channels::new(identity),
             withheld_layers: (0..identity.shard_count)
                 .map(|_| WithheldLayers::default())

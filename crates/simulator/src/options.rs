@@ -53,6 +53,10 @@ pub struct SimulationOptions {
     /// and need 30 s to fail over. By default, each session selects any relay.
     #[arg(long = "geographic-dns", conflicts_with = "has_real_clients")]
     pub has_geographic_dns: bool,
+    /// Through relays, query a sample of the values until they are published, and report that lag.
+    /// The queries cost the nodes CPU time. The epoch must be empty.
+    #[arg(long = "reveal-lag")]
+    pub has_reveal_probes: bool,
     /// Run instances of the shipped client, which needs 20 times the CPU. Only with --path mixing.
     #[arg(long = "real-clients")]
     pub has_real_clients: bool,
@@ -158,6 +162,7 @@ impl Default for SimulationOptions {
             is_first_day: false,
             is_release_day: false,
             has_geographic_dns: false,
+            has_reveal_probes: false,
             has_real_clients: false,
             batch_size: 1,
             rate: None,
@@ -264,6 +269,7 @@ impl SimulationOptions {
             ("--start-at", self.start_unix_s.is_some()),
             ("--release-day", self.is_release_day),
             ("--geographic-dns", self.has_geographic_dns),
+            ("--reveal-lag", self.has_reveal_probes),
             ("--regions", self.has_regions),
         ] {
             ensure!(
@@ -271,10 +277,15 @@ impl SimulationOptions {
                 "--path is direct, but {name} needs a path through relays"
             );
         }
-        ensure!(
-            !self.is_release_day || !(self.has_rollover || self.is_all_day),
-            "--release-day excludes --rollover-after-s and --all-day"
-        );
+        for (name, is_given) in [
+            ("--release-day", self.is_release_day),
+            ("--reveal-lag", self.has_reveal_probes),
+        ] {
+            ensure!(
+                !is_given || !(self.has_rollover || self.is_all_day),
+                "{name} excludes --rollover-after-s and --all-day"
+            );
+        }
         Ok(())
     }
 

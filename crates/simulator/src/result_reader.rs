@@ -2,6 +2,7 @@
 //! that verification also checks the documented field names.
 
 use std::borrow::Cow;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use asterism_deployment::{ClusterFile, ListenerKind, Replicas, send_request};
@@ -12,6 +13,7 @@ use serde::de::DeserializeOwned;
 use crate::SimulationOptions;
 
 const MAX_PAGE_SIZE: &str = "10000";
+const PROBE_READ_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
 pub(crate) struct EpochDocument {
@@ -53,12 +55,27 @@ pub(crate) struct ResultReader {
 impl ResultReader {
     pub fn new(cluster: &ClusterFile, options: &SimulationOptions) -> Result<Self> {
         let replicas = Replicas::new(cluster, ListenerKind::Operator, options.stall_timeout())?;
+        Ok(Self::from_replicas(replicas, cluster, options))
+    }
+
+    /// For small queries, which soon leave a node that has stopped answering.
+    pub fn for_probes(cluster: &ClusterFile, options: &SimulationOptions) -> Result<Self> {
+        let (kind, timeout) = (ListenerKind::Operator, options.stall_timeout());
+        let replicas = Replicas::with_read_timeout(cluster, kind, timeout, PROBE_READ_TIMEOUT)?;
+        Ok(Self::from_replicas(replicas, cluster, options))
+    }
+
+    fn from_replicas(
+        replicas: Replicas,
+        cluster: &ClusterFile,
+        options: &SimulationOptions,
+    ) -> Self {
         // Otherwise one node would merge the exports of all partitions.
         (0..options.partition.index).for_each(|_| replicas.rotate_replica());
-        Ok(Self {
+        Self {
             replicas,
             token: cluster.operator_token.clone(),
-        })
+        }
     }
 
     pub async fn get_epoch(&self, epoch: Epoch) -> Result<EpochDocument> {

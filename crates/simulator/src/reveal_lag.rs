@@ -43,9 +43,9 @@ impl PrefixSample {
 
 /// The acknowledgement with which a prefix reached the threshold.
 pub(crate) struct Crossing {
-    epoch: Epoch,
-    prefix: Prefix,
-    time: Instant,
+    pub epoch: Epoch,
+    pub prefix: Prefix,
+    pub time: Instant,
 }
 
 /// Counts acknowledged shares of the sampled prefixes.
@@ -124,7 +124,7 @@ async fn wait_for_row(operator: &ResultReader, schema: &Schema, crossing: Crossi
     let metric = &schema.metrics[crossing.prefix.metric_index()];
     let values = schema.format_prefix(crossing.prefix);
     loop {
-        sleep(MIN_POLL_INTERVAL.max(crossing.time.elapsed() / 4)).await;
+        sleep(MIN_POLL_INTERVAL.max(crossing.time.elapsed() / 8)).await;
         // To a reader, a failed query is a row that has not appeared yet.
         if let Ok(true) = operator.is_published(crossing.epoch, metric, &values).await {
             return crossing.time.elapsed();

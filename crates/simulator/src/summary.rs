@@ -194,6 +194,12 @@ impl fmt::Display for Summary {
                 self.sealed_late_count
             )?;
         }
+        self.write_reveal_lag(formatter)
+    }
+}
+
+impl Summary {
+    pub(crate) fn write_reveal_lag(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "Reveal lag:    {}", self.reveal_lag)?;
         if self.reveal_lag.sample_count > 0 {
             write!(

@@ -40,7 +40,7 @@ pub trait Environment: Send + Sync + 'static {
 pub struct Spool(Arc<Driver>);
 
 struct Driver {
-    /// Each caller applies its own event, which saves an upload two wake-ups of another task.
+    /// Each caller applies its own event, which saves it two wake-ups of another task.
     machine: Mutex<Machine>,
     disk: Arc<dyn Disk>,
     environment: Arc<dyn Environment>,
@@ -52,6 +52,8 @@ struct Driver {
 
 struct Machine {
     state: SpoolState,
+    /// The uploads that the next event passes to `state`, with the IDs of their waiters.
+    arrived_uploads: Vec<(u64, PreparedUpload)>,
     uploads: Waiters<Result<Receipt, UploadFailure>>,
     peer_requests: Waiters<Result<Bytes, PeerError>>,
 }
@@ -67,6 +69,7 @@ impl Spool {
         let start_time = Instant::now();
         let machine = Machine {
             state: SpoolState::open(settings, &*disk, rand::random(), read_clocks(start_time))?,
+            arrived_uploads: Vec::new(),
             uploads: Waiters::new(),
             peer_requests: Waiters::new(),
         };
@@ -97,21 +100,13 @@ impl Spool {
         retry: Option<RetryQuery>,
         source: u64,
     ) -> Result<Receipt, UploadFailure> {
-        let upload = PreparedUpload::new(upload, retry, source);
-        let create_event = |id| Event::Upload { id, upload };
-        let answer = self
-            .0
-            .submit_request(|machine| &mut machine.uploads, create_event);
+        let answer = (self.0).submit_upload(PreparedUpload::new(upload, retry, source));
         answer.await.unwrap_or(Err(UploadFailure::Unknown))
     }
 
     /// Answers a request that a peer passed to [`Environment::call_peer`].
     pub async fn handle_peer_request(&self, request: Bytes) -> Result<Bytes, PeerError> {
-        let create_event = |id| Event::PeerRequest { id, request };
-        let answer = self
-            .0
-            .submit_request(|machine| &mut machine.peer_requests, create_event);
-        answer
+        (self.0.submit_peer_request(request))
             .await
             .map_err(|_| PeerError::Write("the relay is stopping".into()))?
     }
@@ -188,16 +183,35 @@ impl Driver {
     }
 
     /// The receiver fails after a shutdown.
-    fn submit_request<T>(
+    fn submit_upload(
         self: &Arc<Self>,
-        select_waiters: fn(&mut Machine) -> &mut Waiters<T>,
-        create_event: impl FnOnce(u64) -> Event,
-    ) -> oneshot::Receiver<T> {
+        upload: PreparedUpload,
+    ) -> oneshot::Receiver<Result<Receipt, UploadFailure>> {
         let (sender, receiver) = oneshot::channel();
         let mut machine = self.machine.lock();
         if !self.shutdown.is_cancelled() {
-            let id = select_waiters(&mut machine).add_waiter(sender);
-            self.apply_event(machine, create_event(id));
+            if machine.arrived_uploads.is_empty() {
+                // It runs after the caller's task has read all of its connections. Otherwise the first
+                // upload of a burst would start a commit that is due, and the others wait for the next.
+                let driver = self.clone();
+                (self.runtime).spawn(async move { driver.handle_event(Event::Timeout) });
+            }
+            let id = machine.uploads.add_waiter(sender);
+            machine.arrived_uploads.push((id, upload));
+        }
+        receiver
+    }
+
+    /// The receiver fails after a shutdown.
+    fn submit_peer_request(
+        self: &Arc<Self>,
+        request: Bytes,
+    ) -> oneshot::Receiver<Result<Bytes, PeerError>> {
+        let (sender, receiver) = oneshot::channel();
+        let mut machine = self.machine.lock();
+        if !self.shutdown.is_cancelled() {
+            let id = machine.peer_requests.add_waiter(sender);
+            self.apply_event(machine, Event::PeerRequest { id, request });
         }
         receiver
     }
@@ -209,10 +223,14 @@ impl Driver {
     }
 
     fn apply_event(self: &Arc<Self>, mut machine: MutexGuard<'_, Machine>, event: Event) {
-        let timeout_ms = machine.state.get_timeout_ms();
-        machine
-            .state
-            .handle_event(event, read_clocks(self.start_time));
+        let (timeout_ms, now) = (machine.state.get_timeout_ms(), read_clocks(self.start_time));
+        let Machine {
+            state,
+            arrived_uploads,
+            ..
+        } = &mut *machine;
+        state.queue_uploads(arrived_uploads.drain(..), now);
+        state.handle_event(event, now);
         while let Some(action) = machine.state.poll_action() {
             self.start_action(&mut machine, action);
         }

@@ -56,6 +56,8 @@ pub(crate) enum Operation {
     PollChanges(FileChanges),
     /// Asks any relay for a [`ReceiptStatus`] of each upload.
     LookUpReceipts(Vec<ReceiptQuery>),
+    /// Asks for the `Option<u32>` of envelopes in a file that is too damaged to show them.
+    CountEnvelopes { id: FileId, size_bytes: u64 },
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -10,8 +10,18 @@ import type { Service } from "../transport.js";
 const OVERLOAD_BACKOFF_MS = 150_000;
 /** After this many consecutive refusals, a larger pool counts as overloaded too. */
 const MAX_REFUSAL_COUNT = 3;
+/** Status 503 with at most this `Retry-After` may be a short refusal, such as during a failover. */
+const MAX_SHORT_RETRY_AFTER_MS = 1000;
+/** The wait for the one further attempt that a short refusal gets before the first overload backoff. */
+const MIN_SHORT_BACKOFF_MS = 2000;
+const MAX_SHORT_BACKOFF_MS = 5000;
 
 export type Attempt<T> = (signal: AbortSignal) => Promise<T>;
+
+function isShortRefusal(error: unknown): boolean {
+  if (!(error instanceof StatusError) || error.status !== 503) return false;
+  return error.retryAfterMs > 0 && error.retryAfterMs <= MAX_SHORT_RETRY_AFTER_MS;
+}
 
 export class ServerPool {
   /** Is tried first. A server that answers takes its place, because a connection to it is open. */
@@ -63,7 +73,7 @@ export class ServerPool {
         return output;
       } catch (error) {
         this.observeFailure(url, error);
-        if (!signal.aborted) this.countRefusal(error);
+        if (!signal.aborted && this.countRefusal(url, error)) queue.length = 0;
         throw error;
       }
     });
@@ -144,22 +154,33 @@ export class ServerPool {
 
   /**
    * Starts a long backoff once all servers have refused. Ignores an `error` that neither an overload
-   * nor an outage explains.
+   * nor an outage explains. Returns whether the short backoff, or its one attempt, ends the requests.
    */
-  countRefusal(error: unknown): void {
+  countRefusal(url: string, error: unknown): boolean {
     const isUnavailable =
       error instanceof StatusError
         ? error.status === 429 || error.status >= 500
         : error instanceof ClientError && error.code === "transport";
     this.refusalCount += Number(isUnavailable);
-    if (this.refusalCount < Math.min(this.urls.length, MAX_REFUSAL_COUNT)) return;
+    const maxCount = Math.min(this.urls.length, MAX_REFUSAL_COUNT);
+    if (this.refusalCount < maxCount || !isUnavailable) return false;
+    if (this.refusalCount === maxCount && this.overloadCount === 0 && isShortRefusal(error)) {
+      const delayMs =
+        MAX_SHORT_BACKOFF_MS - drawInteger(MAX_SHORT_BACKOFF_MS - MIN_SHORT_BACKOFF_MS);
+      this.timers.startPause("overload", Math.min(delayMs, this.config.maxIntervalMs));
+      // The connection to this server is open, so the attempt costs it no handshake.
+      this.preferredUrl = url;
+      return true;
+    }
     const maxDelayMs = Math.min(
       OVERLOAD_BACKOFF_MS * 2 ** this.overloadCount++,
       this.config.maxIntervalMs,
     );
     // The wide range spreads the clients of a short overload over several times its duration.
     this.timers.startPause("overload", maxDelayMs - drawInteger(0.8 * maxDelayMs));
+    const hasHadShortBackoff = this.refusalCount > maxCount;
     this.refusalCount = 0;
+    return hasHadShortBackoff;
   }
 
   resetBackoff(): void {

@@ -14,6 +14,7 @@ mod export;
 mod figures;
 mod generate;
 mod init;
+mod issuer;
 mod limited_tokens;
 mod metrics;
 mod node;
@@ -114,6 +115,9 @@ pub enum Command {
     /// Create mixing relays, and connect them to a cluster.
     #[command(subcommand)]
     Relay(relay::Arguments),
+    /// Set up anonymous session tokens, which bound what one enrolled client can do.
+    #[command(subcommand)]
+    Issuer(issuer::Arguments),
     /// Rotate the key that signs the clients' configuration.
     #[command(subcommand)]
     SigningKey(signing_key::Arguments),
@@ -136,7 +140,7 @@ pub enum Command {
 
 #[derive(Args)]
 pub struct DirectoryArgument {
-    /// The cluster directory.
+    /// The directory of the cluster, or of the relays or the randomness service for their operator.
     #[arg(long, short, value_name = "D", env = "ASTERISM_DIRECTORY", value_hint = ValueHint::DirPath)]
     pub directory: PathBuf,
 }
@@ -170,6 +174,7 @@ pub fn run_command(command: Command) -> Result<()> {
         Command::Certificates(arguments) => certificates::run_command(arguments),
         Command::Randomness(arguments) => block_on(randomness::run_command(arguments)),
         Command::Relay(arguments) => block_on(relay::run_command(arguments)),
+        Command::Issuer(arguments) => issuer::run_command(arguments),
         Command::SigningKey(arguments) => signing_key::run_command(arguments),
         Command::ClientConfig(arguments) => block_on(client_config::run_command(arguments)),
         Command::Generate(arguments) => generate::run_command(arguments),

@@ -48,7 +48,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         .send_json(Method::POST, "/v1/recover", &request)
         .await?;
     print_line(
-        "Every group has a majority. `asterism status` shows the rebuild of its other replicas.",
+        "The metadata and every shard now have a majority. `asterism status` shows the progress of any rebuild.",
     )?;
     let status = wait_for_relays(&client).await?;
     let members = Vec::from_iter(status.nodes.iter().map(|node| &node.member));

@@ -108,7 +108,9 @@ type EnumerationKey<'a> = (Option<usize>, &'a str);
 
 impl Api {
     fn new(list: &MetricList) -> Result<Self> {
-        let metrics = &list.metrics;
+        // A further order has no method, because the client copies its metric's measurements to it.
+        let is_recorded = |metric: &&Metric| metric.find_first_order(&list.metrics).is_none();
+        let metrics = &Vec::from_iter(list.metrics.iter().filter(is_recorded).cloned());
         let enumerations = collect_enumerations(metrics)?;
         let identifiers =
             Identifier::assign_all(&Vec::from_iter(metrics.iter().map(Metric::name)))?;
@@ -128,7 +130,7 @@ impl Api {
             )?);
         }
         Ok(Self {
-            definition_chunks: split_definitions(metrics)?,
+            definition_chunks: split_definitions(&list.metrics)?,
             enumerations: enumerations.into_values().collect(),
             methods,
         })

@@ -5,8 +5,9 @@ mod core_dumps;
 mod descriptors;
 mod exit;
 mod signals;
+mod thread_cache;
 
-pub use allocator::{configure_allocator, disable_huge_pages};
+pub use allocator::{configure_allocator, disable_huge_pages, limit_retained_memory};
 pub use core_dumps::disable_core_dumps;
 pub use descriptors::reserve_descriptors;
 pub use exit::exit_process;

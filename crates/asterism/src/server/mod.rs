@@ -16,14 +16,23 @@ use prometheus_client::registry::Registry;
 use tokio_util::sync::CancellationToken;
 
 use crate::config::Config;
-use crate::process::{disable_core_dumps, disable_huge_pages, ignore_hangup, wait_for_termination};
+use crate::process::{
+    disable_core_dumps, disable_huge_pages, ignore_hangup, limit_retained_memory,
+    wait_for_termination,
+};
 
 /// Connections, evaluations and a node's replicas have threads of their own.
 const WORKER_THREAD_COUNT: usize = 2;
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(30);
+/// Below this budget, the free memory that the allocator keeps could exceed the budget itself.
+const SMALL_MEMORY_BUDGET_MIB: usize = 256;
 
 /// Runs the services of `config` until a termination signal or a fatal error.
 pub fn run_server(config: Config, stop_on_stdin_close: bool) -> Result<()> {
+    if (config.cluster.as_ref()).is_some_and(|own| own.memory_budget_mib < SMALL_MEMORY_BUDGET_MIB)
+    {
+        limit_retained_memory();
+    }
     logging::initialize_logging(config.log);
     let result = run_until_stopped(config, stop_on_stdin_close);
     logging::finish_logging();
@@ -87,6 +96,9 @@ async fn run_services(mut config: Config, shutdown: CancellationToken) -> Result
         node::run_node(identity, config, registry, shutdown).await?;
     } else if let Some(randomness) = config.randomness {
         asterism_randomness::serve(randomness, &config.data_directory, registry, shutdown).await?;
+    } else if let Some(issuer) = config.issuer {
+        asterism_enrollment::serve_issuer(issuer, &config.data_directory, registry, shutdown)
+            .await?;
     } else if let Some(relay) = config.relay {
         let relay = asterism_relay::start_relay(relay, &config.data_directory, registry, shutdown)?;
         tracing::info!(

@@ -29,7 +29,8 @@ const PEER_PORT_OFFSET: i16 = 2;
 const LOOPBACK_DELAY_MS: u64 = 1000;
 /// An epoch lasts at least this many times `max_delay_ms`.
 const MIN_DELAYS_PER_EPOCH: u64 = 100;
-const SHARED_FILES: [&str; 5] = [
+const SHARED_FILES: [&str; 6] = [
+    layout::TOKEN_KEY_FILE,
     layout::FORWARDING_FILE,
     layout::CA_FILE,
     layout::RELAY_CA_FILE,
@@ -246,7 +247,9 @@ impl RelayService {
                 "Set cluster.expect_relays in each node-N/config.toml. Copy it before the node's next restart."
             );
         }
-        eprintln!("`asterism client-config` prints what clients ship with.");
+        eprintln!(
+            "Recorded the relays in cluster.json. `asterism client-config` prints what clients ship with."
+        );
         Ok(())
     }
 

@@ -235,12 +235,12 @@ async fn only_the_collector_and_the_age_limit_drop_measurements() {
         error.is_some_and(|error| error.has_status(410))
     };
     wait_until_equal("the proxy's refusal", is_refused, true).await;
-    assert!(!reasons.lock().unwrap().contains(&DropReason::EpochClosed));
+    assert!(!reasons.lock().unwrap().contains(&DropReason::Unconfirmed));
 
     let epoch = schedule.epoch_at(read_unix_ms());
     (cluster.wait_for_field(&format!("/v1/epochs/{epoch}"), "/state", "closed")).await;
     *proxy.1.lock().unwrap() = ProxyMode::Forward;
-    run_until_dropped(DropReason::EpochClosed).await;
+    run_until_dropped(DropReason::Unconfirmed).await;
     run_until_dropped(DropReason::Expired).await;
     assert_eq!(client.count_pending(), 0);
 }

@@ -16,6 +16,7 @@ mod credentials;
 mod draining;
 mod elasticity;
 mod embedding;
+mod enrollment;
 mod examples;
 mod exchanged_files;
 mod harness;

@@ -339,3 +339,45 @@ async fn one_file_registers_nearly_as_many_metrics_as_a_cluster_takes() {
             .contains("m15999")
     );
 }
+
+#[tokio::test]
+async fn order_that_is_added_during_an_epoch_is_submitted_hidden_and_retired_with_its_metric() {
+    const DEFINITION: &str = "[[metric]]\nname = 'usage'\nmode = 'single_value'
+attributes = [{ name = 'device' }, { name = 'sync', values = ['yes', 'no'] }]";
+    const PATH: &str = "/v1/epochs/0/metrics/usage/breakdown?attribute=sync";
+    let cluster = TestCluster::start_with_metric("--nodes 1", DEFINITION).await;
+    let directory = &cluster.directory;
+    let submit_rows = async |client_count: usize, value: &str| {
+        let rows = (0..client_count).map(|id| format!("{id},model-{},{value}\n", id % 10));
+        let text = format!("client_id,device,sync\n{}", String::from_iter(rows));
+        directory.write_file("rows.csv", &text);
+        (directory.run_command("submit --metric usage rows.csv")).await
+    };
+    submit_rows(60, "no").await;
+    directory.write_file("new.toml", &format!("{DEFINITION}\norders = [['sync']]"));
+    directory.run_command("metrics apply new.toml").await;
+    // The first 60 clients have reported another value, so the order must lack them too.
+    let output = submit_rows(160, "yes").await;
+    assert!(
+        output.contains("100 reports of usage.by.sync were"),
+        "{output}"
+    );
+    (cluster.wait_for_field(PATH, "/values/0/clients", 100)).await;
+    (cluster.wait_for_field(PATH, "/order/missing_reports", 60)).await;
+    let share = json!({"min": 0.625, "max": 1.0});
+    cluster.wait_for_field(PATH, "/values/0/share", share).await;
+    let command = "submit --metric usage.by.sync rows.csv";
+    (directory.assert_failure(command, "submit the metric usage")).await;
+
+    let command = "rows hide --metric usage.by.sync --value yes";
+    directory.run_command(command).await;
+    cluster.wait_for_field(PATH, "/value_count", 0).await;
+
+    let source = directory.run_command("generate -l python new.toml").await;
+    assert!(source.contains("usage.by.sync"), "{source}");
+    assert_eq!(source.matches("def record_").count(), 1, "{source}");
+
+    directory.run_command("metrics retire usage").await;
+    let list = directory.run_command("metrics list").await;
+    assert_eq!(list.matches("retired, last epoch").count(), 2, "{list}");
+}

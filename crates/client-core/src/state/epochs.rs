@@ -152,9 +152,13 @@ impl Partition {
     /// Drops the sealed reports of `epoch`, erases its secrets, and never seals in it again.
     pub fn close_epoch(&mut self, epoch: Epoch, drops: &mut Drops) {
         self.erase_secrets(epoch);
-        self.drop_entries(DropReason::EpochClosed, drops, |entry| {
-            entry.epoch == Some(epoch)
-        });
+        let refused_count = (self.epochs.get(&epoch)).and_then(|state| state.refused_count);
+        // A report is sealed for its first attempt, so only refusals prove that no server has it.
+        let reason = match refused_count == Some(self.iterate_sealed(epoch).count()) {
+            true => DropReason::EpochClosed,
+            false => DropReason::Unconfirmed,
+        };
+        self.drop_entries(reason, drops, |entry| entry.epoch == Some(epoch));
     }
 
     pub(super) fn erase_content(&mut self) {

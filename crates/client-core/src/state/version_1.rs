@@ -60,6 +60,7 @@ impl State {
                 report: entry.report,
                 due_ms: None,
                 missed_count: 0,
+                is_copied: false,
             }
         };
         let queues = (self.queues.into_iter())

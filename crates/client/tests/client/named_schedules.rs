@@ -153,6 +153,7 @@ impl Fixture {
             Some(FULL_LIST_QUERY),
             RelayFeatures {
                 forwards_evaluations: true,
+                ..RelayFeatures::default()
             },
         )
     }

@@ -381,6 +381,7 @@ fn format_reason(reason: DropReason) -> &'static str {
     match reason {
         DropReason::Expired => "expired",
         DropReason::EpochClosed => "epoch_closed",
+        DropReason::Unconfirmed => "unconfirmed",
         DropReason::AlreadyRecorded => "already_recorded",
         reason => panic!("no scenario expects {reason:?}"),
     }

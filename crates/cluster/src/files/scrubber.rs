@@ -117,8 +117,10 @@ impl Scrubber {
             (Err(error), ScrubTarget::File(owner @ FileOwner::Result(_))) => {
                 failure = Some((owner, error));
             }
+            // A close or a move may have removed the replica since the pass began.
             (Err(error), ScrubTarget::Manifest(group, id)) => {
-                failure = Some((FileOwner::Replica(group, id), error));
+                failure = (replicas.get(&group).is_some_and(|own| own.id == id))
+                    .then_some((FileOwner::Replica(group, id), error));
             }
             // A checkpoint in progress may have removed the file.
             (Err(error), ScrubTarget::File(FileOwner::Replica(group, _))) => {

@@ -105,6 +105,7 @@ pub(crate) struct WorkerOutput {
     pub batches: Vec<ChannelBatch>,
     pub progress: ShardProgress,
     pub max_reveal_bytes: u64,
+    pub unsaved_bytes: u64,
     pub load: ShardLoad,
     pub metadata: Option<Arc<Metadata>>,
     pub result: Option<ResultId>,
@@ -259,6 +260,7 @@ impl Worker {
                     output.progress.max_result_bytes = 0;
                 } else {
                     output.max_reveal_bytes = shard.get_max_reveal_bytes();
+                    output.unsaved_bytes = shard.get_unsaved_bytes();
                 }
                 output.needs_maintenance =
                     !is_finished && input.may_run_maintenance && shard.run_maintenance()?;

@@ -101,9 +101,11 @@ impl Metadata {
                 );
                 self.reserved_keys.remove(&epoch);
                 self.epochs.insert(epoch, record);
+                self.await_relay_deletions(epoch);
             }
             Change::RecordLostEpoch(epoch, record) => {
                 self.epochs.entry(epoch).or_insert(record);
+                self.await_relay_deletions(epoch);
             }
             Change::ReserveKey(epoch, key) => {
                 self.reserved_keys.insert(epoch, key);

@@ -13,6 +13,7 @@ use rand::{SeedableRng, rngs::StdRng};
 use serde::{Deserialize, Serialize};
 
 use super::controller::create_epoch;
+use super::metrics::MetricLookup;
 use super::{Change, EpochRecord, Loss, MemberRecord, Metadata, Observations};
 use crate::recovery::Generation;
 
@@ -447,7 +448,9 @@ impl Metadata {
         } else if !self.metrics.starts_with(&logged.metrics) {
             // Only a leader without a report log registers a metric that the log lacks. If the
             // definitions conflict, this history's stays.
-            (logged.metrics.iter()).for_each(|metric| _ = self.add_metric(metric.clone()));
+            let mut lookup = MetricLookup::new(&self.metrics);
+            (logged.metrics.iter())
+                .for_each(|metric| _ = self.add_metric(metric.clone(), &mut lookup));
         }
         for (id, record) in logged.metric_records.iter() {
             if (self.metric_records.get(id)).is_none_or(|own| is_later && own != record) {

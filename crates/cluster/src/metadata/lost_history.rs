@@ -237,6 +237,7 @@ impl Metadata {
                         .first_future_epochs
                         .meet(history.first_unkeyed_epochs);
             let is_key_lost = history.logged_version.is_none()
+                && !history.are_losses_witnessed
                 && epoch == last_epochs.get(epoch.schedule_id()).next()
                 && epoch >= history.first_unkeyed_epochs;
             let may_lack_envelopes = history.has_relays

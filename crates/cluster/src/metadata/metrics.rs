@@ -1,12 +1,13 @@
 //! The registration, annotations, expiry and retirement of metrics.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use asterism_cluster_api::{
     AdminCommand, Cause, CauseCode, EpochVector, MetricAnnotations, MetricRecord,
 };
 use asterism_protocol::{Metric, MetricId};
+use asterism_storage::FormatVersion;
 
 use super::{Change, Metadata};
 
@@ -16,12 +17,58 @@ const MAX_HIDDEN_BYTES: usize = 256 << 10;
 const EXPIRY_NOTICE_DAYS: u64 = 30;
 const MAX_NOTICE_NAME_COUNT: usize = 5;
 
+/// The indexes in `Metadata::metrics`. With a linear search per metric, the registration of
+/// [`MAX_METRIC_COUNT`] metrics would block the consensus thread for seconds.
+#[derive(Default)]
+pub(super) struct MetricLookup {
+    /// A name is a file name in an archive, whose file system may ignore letter case.
+    by_lowercase_name: HashMap<String, usize>,
+    by_id: HashMap<MetricId, usize>,
+    by_schedule: BTreeMap<Option<String>, Vec<usize>>,
+}
+
+impl MetricLookup {
+    pub(super) fn new(metrics: &[Metric]) -> Self {
+        let mut lookup = Self::default();
+        (metrics.iter().enumerate()).for_each(|(index, metric)| lookup.insert(metric, index));
+        lookup
+    }
+
+    fn insert(&mut self, metric: &Metric, index: usize) {
+        let name = metric.name().to_ascii_lowercase();
+        self.by_lowercase_name.entry(name).or_insert(index);
+        self.by_id.entry(metric.id()).or_insert(index);
+        let schedule = metric.schedule().map(String::from);
+        self.by_schedule.entry(schedule).or_default().push(index);
+    }
+
+    /// Iterates over the indexes of the metrics whose schedule differs from that of `metric`.
+    pub(super) fn iterate_other_schedules(&self, metric: &Metric) -> impl Iterator<Item = usize> {
+        (self.by_schedule.iter())
+            .filter(|(schedule, _)| schedule.as_deref() != metric.schedule())
+            .flat_map(|(_, indexes)| indexes.iter().copied())
+    }
+
+    /// Returns the lowest index with the name or the ID of `metric`.
+    fn find_index(&self, metric: &Metric) -> Option<usize> {
+        let name = metric.name().to_ascii_lowercase();
+        let indexes = [
+            self.by_lowercase_name.get(&name),
+            self.by_id.get(&metric.id()),
+        ];
+        indexes.into_iter().flatten().min().copied()
+    }
+}
+
 impl Metadata {
     pub(super) fn register_metrics(&mut self, metrics: Vec<Metric>) -> Result<(), String> {
+        let mut lookup = MetricLookup::new(&self.metrics);
         for metric in metrics {
-            let first_epoch = self.check_schedule(&metric)?.epoch_at(self.time_ms);
+            let first_epoch = self
+                .check_schedule(&metric, &lookup)?
+                .epoch_at(self.time_ms);
             let (metric_id, old_count) = (metric.id(), self.metrics.len());
-            self.add_metric(metric)?;
+            self.add_metric(metric, &mut lookup)?;
             // Only the number of lost metrics is known. Another in their place releases the relays' batches too.
             let is_replacement =
                 old_count < self.metrics.len().min(self.expected_metric_count as usize);
@@ -92,13 +139,15 @@ impl Metadata {
             .map(Metric::name)
     }
 
-    pub(super) fn add_metric(&mut self, metric: Metric) -> Result<(), String> {
+    /// `lookup` must cover `self.metrics`, and gains the added metric.
+    pub(super) fn add_metric(
+        &mut self,
+        metric: Metric,
+        lookup: &mut MetricLookup,
+    ) -> Result<(), String> {
         let (name, threshold) = (metric.name(), metric.threshold());
         let minimum_threshold = self.settings.minimum_threshold;
-        // A name is a file name in an archive, whose file system may ignore letter case.
-        let is_same =
-            |known: &&Metric| known.name().eq_ignore_ascii_case(name) || known.id() == metric.id();
-        match self.metrics.iter().find(is_same) {
+        match lookup.find_index(&metric).map(|index| &self.metrics[index]) {
             Some(known) if *known == metric => Ok(()),
             Some(known) if known.name() != name && known.id() != metric.id() => Err(format!(
                 "metric \"{name}\" differs from the registered metric \"{}\" only in letter case",
@@ -117,6 +166,7 @@ impl Metadata {
                 "metric \"{name}\" exceeds the limit of {MAX_METRIC_COUNT} metrics"
             )),
             None => {
+                lookup.insert(&metric, self.metrics.len());
                 self.metrics.push(metric);
                 Ok(())
             }
@@ -137,7 +187,12 @@ impl Metadata {
             let close_ms = self.settings.schedule.close_ms(last_epochs.get_default());
             last_epoch = last_epoch.max(schedule.epoch_at(close_ms));
         }
-        self.retired_metrics.entry(metric_id).or_insert(last_epoch);
+        // A member of an earlier release would apply this change to the named metric alone.
+        let orders = (metric.iterate_orders(&self.metrics))
+            .filter(|_| self.cluster_version >= FormatVersion::V5);
+        for id in Vec::from_iter(orders.map(|order| order.metric.id()).chain([metric_id])) {
+            self.retired_metrics.entry(id).or_insert(last_epoch);
+        }
         Ok(())
     }
 
@@ -227,8 +282,6 @@ mod tests {
 
     #[test]
     fn declarations_are_encoded_from_version_5_and_need_it() {
-        use asterism_storage::FormatVersion;
-
         use crate::version::Versioned;
 
         let declared = MetricAnnotations {
@@ -329,6 +382,25 @@ mod tests {
             let result = metadata.register_metrics(vec![metric.unwrap()]);
             let message = result.err().unwrap_or("accepted".into());
             assert!(message.contains(expected), "{attribute_names}: {message}");
+        }
+    }
+
+    #[test]
+    fn metric_is_retired_with_its_orders_and_an_order_by_itself() {
+        let attributes = ["a", "b", "c"].map(|name| Attribute::new(name, 1));
+        let metric = Metric::new("theme", 50, attributes.into()).unwrap();
+        let orders = ["b", "c"].map(|name| metric.derive_order(&[name]).unwrap());
+        for (version, name, expected_count) in [
+            (FormatVersion::V5, "theme", 3),
+            (FormatVersion::V5, "theme.by.b", 1),
+            (FormatVersion::V4, "theme", 1),
+        ] {
+            let mut metadata = create_metadata(3, None).unwrap();
+            metadata.cluster_version = version;
+            let metrics = [metric.clone()].into_iter().chain(orders.clone());
+            metadata.register_metrics(metrics.collect()).unwrap();
+            metadata.retire_metric(name).unwrap();
+            assert_eq!(metadata.retired_metrics.len(), expected_count, "{name}");
         }
     }
 

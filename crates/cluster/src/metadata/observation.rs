@@ -50,6 +50,9 @@ pub(crate) struct NodeReport {
     /// The shards of open epochs that the node leads.
     #[serde(default, with = "asterism_storage::since_v5")]
     pub shard_loads: BTreeMap<RaftGroupId, ShardLoad>,
+    /// See [`crate::report_log::LogWriter::list_unlogged_epochs`].
+    #[serde(default, with = "asterism_storage::since_v5")]
+    pub unlogged_epochs: BTreeSet<Epoch>,
 }
 
 /// A node's contribution to the health verdict.

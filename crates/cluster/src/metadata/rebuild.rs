@@ -71,7 +71,7 @@ pub(crate) struct ReplayId {
     pub generation: u32,
     replay_count: u64,
     /// True if the close marker precedes the scan.
-    is_final: bool,
+    pub is_final: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -130,7 +130,7 @@ impl EpochRecord {
     }
 
     /// Returns whether neither the log nor the shards are known to have the reports of a gap.
-    fn has_uncovered_gap(&self) -> bool {
+    pub fn has_uncovered_gap(&self) -> bool {
         self.log.has_gap_before(self.generation)
             || self.is_unverified() && self.log.has_gap()
             || self.rebuild.gap_check == GapCheckState::Overdue

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::controller::{create_epoch, iterate_due_epochs};
 use super::incidents::plan_unerased_removal;
 use super::lost_history::HistoryChange;
+use super::metrics::MetricLookup;
 use super::placement::Planner;
 use super::{Change, Metadata, Observations, ResultId};
 use crate::ids::RaftGroupId;
@@ -47,7 +48,9 @@ impl Metadata {
         };
         self.cluster_version = self.cluster_version.max(min_version);
         self.remove_lost_nodes(&changes.lost_nodes)?;
-        (changes.new_metrics.into_iter()).try_for_each(|metric| self.add_metric(metric))?;
+        let mut lookup = MetricLookup::new(&self.metrics);
+        (changes.new_metrics.into_iter())
+            .try_for_each(|metric| self.add_metric(metric, &mut lookup))?;
         if let Some(epoch) = changes.lossy_epoch {
             self.apply_change(Change::MarkLostReports(epoch))?;
         }

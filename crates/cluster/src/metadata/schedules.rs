@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use asterism_cluster_api::EpochState;
 use asterism_protocol::{Epoch, Metric, NamedSchedule, Schedule, ScheduleId, Schedules};
 
+use super::metrics::MetricLookup;
 use super::{EpochRecord, Metadata};
 
 impl Metadata {
@@ -32,13 +33,17 @@ impl Metadata {
 
     /// Returns the schedule of `metric`, unless another schedule has a metric with comparable rows.
     /// A week's counts minus those of its published days would be the counts of its sealed days.
-    pub(super) fn check_schedule(&self, metric: &Metric) -> Result<Schedule, String> {
-        let is_conflict = |other: &&Metric| {
-            other.schedule() != metric.schedule()
-                && has_common_prefix(metric, other)
-                && !self.retired_metrics.contains_key(&other.id())
+    pub(super) fn check_schedule(
+        &self,
+        metric: &Metric,
+        lookup: &MetricLookup,
+    ) -> Result<Schedule, String> {
+        let is_conflict = |&index: &usize| {
+            let other = &self.metrics[index];
+            has_common_prefix(metric, other) && !self.retired_metrics.contains_key(&other.id())
         };
-        match self.metrics.iter().find(is_conflict) {
+        let conflicts = lookup.iterate_other_schedules(metric).filter(is_conflict);
+        match conflicts.min().map(|index| &self.metrics[index]) {
             Some(other) if !self.metrics.contains(metric) => Err(format!(
                 "metric {:?} starts with the same attributes as {:?} on schedule {:?}, so the \
                  difference of their counts could disclose values below the threshold; keep one of \

@@ -31,6 +31,7 @@ use crate::relay_versions::RelayVersions;
 use crate::replica::{Replica, ReplicaSet};
 use crate::report_log::LogWriter;
 use crate::requests::{self, RecoveryCoordinator};
+use crate::resource_budget::MemoryUse;
 use crate::revision_reader::RevisionReader;
 use crate::rollback::RollbackDetector;
 use crate::state_file::StateFile;
@@ -92,6 +93,7 @@ macro_rules! borrow_rebuild_inputs {
             peers: &$node.peers,
             replicas: &$node.replicas,
             key_positions: &$node.intakes.key_positions,
+            log_writer: &$node.log_writer,
         }
     };
 }
@@ -159,7 +161,7 @@ impl Node {
             disk: DiskMonitor::new(&context, stored.available_bytes, stored.reserve_file_bytes),
             results: ResultStore::new(stored.results),
             deleter: Deleter::new(stored.epochs),
-            echoes: EchoFilter::default(),
+            echoes: EchoFilter::new(context.budget.get_memory_limit_bytes(MemoryUse::Echoes)),
             uploader: Uploader::default(),
             downloader: Downloader::default(),
             scrubber: Scrubber::default(),
@@ -475,7 +477,7 @@ impl Node {
             self.route_calls();
             if self
                 .replicas
-                .poll_replicas(&mut self.context, &self.peers, &self.disk)
+                .poll_replicas(&mut self.context, &self.peers, &mut self.disk)
             {
                 self.announce_leaderships();
             }

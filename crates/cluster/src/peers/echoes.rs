@@ -19,20 +19,19 @@ use crate::log::{EntryKind, LogEntry};
 use crate::message::{Frame, Message, OmittedPayload, Request};
 use crate::metadata::Metadata;
 use crate::rebuild::ReplayInput;
-use crate::tuning::{DEFERRAL_INTERVAL_MS, MIB};
+use crate::tuning::DEFERRAL_INTERVAL_MS;
 
 /// A smaller payload saves too little beside the record that replaces it.
 const MIN_PAYLOAD_BYTES: usize = 64;
-/// The limit of the payloads of one peer and direction.
-const MAX_QUEUE_BYTES: usize = 32 * MIB as usize;
 /// A receiver proposes a payload within one deferral, unless it lacks credit.
 const RECEIVED_LIFETIME_MS: u64 = 2 * DEFERRAL_INTERVAL_MS;
 /// An append may wait in the queue of a slow link, where its repetition would cost the most.
 const SENT_LIFETIME_MS: u64 = 60_000;
 
 /// The payloads whose echoes are still to come, by peer.
-#[derive(Default)]
 pub(crate) struct EchoFilter {
+    /// The limit of the payloads of one peer and direction.
+    max_queue_bytes: usize,
     sent: BTreeMap<NodeId, PayloadQueue>,
     received: BTreeMap<NodeId, PayloadQueue>,
 }
@@ -52,6 +51,14 @@ struct Payload {
 }
 
 impl EchoFilter {
+    pub fn new(max_queue_bytes: u64) -> Self {
+        Self {
+            max_queue_bytes: max_queue_bytes as usize,
+            sent: BTreeMap::new(),
+            received: BTreeMap::new(),
+        }
+    }
+
     /// Remembers the payload of `message`, or omits the echoes in it. `peer` must have version 5.
     /// `is_member` tells whether this node has a replica of a group.
     pub fn filter_outgoing(
@@ -67,7 +74,10 @@ impl EchoFilter {
         };
         for message in (forwarded.iter().flat_map(|frame| &frame.messages)).chain([&*message]) {
             if let Some(payload) = find_payload(message, &is_member, now_ms + SENT_LIFETIME_MS) {
-                self.sent.entry(peer).or_default().push_payload(payload);
+                self.sent
+                    .entry(peer)
+                    .or_default()
+                    .push_payload(payload, self.max_queue_bytes);
             }
         }
         if let Message::Raft(RaftGroupId::Shard(..), message) = message
@@ -92,7 +102,7 @@ impl EchoFilter {
             self.received
                 .entry(last_hop)
                 .or_default()
-                .push_payload(payload);
+                .push_payload(payload, self.max_queue_bytes);
         } else if let Message::Raft(_, message) = message {
             let omitted = std::mem::take(&mut message.omitted_payloads);
             for omitted in omitted.chunk_by(|left, right| left.entry_index == right.entry_index) {
@@ -118,10 +128,10 @@ impl EchoFilter {
 }
 
 impl PayloadQueue {
-    fn push_payload(&mut self, payload: Payload) {
+    fn push_payload(&mut self, payload: Payload, max_bytes: usize) {
         self.size_bytes += payload.content.len();
         self.payloads.push_back(payload);
-        while self.size_bytes > MAX_QUEUE_BYTES {
+        while self.size_bytes > max_bytes {
             self.remove_payload(0);
         }
     }
@@ -299,7 +309,7 @@ mod tests {
                 position: None,
                 payload_id: Some(batch.sequence),
             });
-            let (mut leader, mut follower) = <(EchoFilter, EchoFilter)>::default();
+            let [mut leader, mut follower] = [1 << 20; 2].map(EchoFilter::new);
             for mut message in messages.into_iter().chain([Message::Request(4, request)]) {
                 follower.filter_outgoing(LEADER, &mut message, |_| true, 0);
                 leader.filter_incoming((FOLLOWER, FOLLOWER), &mut message, |_| true, 0);

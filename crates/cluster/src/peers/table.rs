@@ -9,7 +9,7 @@ use rand::{rngs::StdRng, seq::IteratorRandom};
 
 use crate::context::Context;
 use crate::event::Action;
-use crate::ids::{DiskId, RaftGroupId, ReplicaId};
+use crate::ids::{DiskId, LogId, RaftGroupId, ReplicaId};
 use crate::message::{Message, Ping, ReplicaProgress, RollbackCheck};
 use crate::metadata::{Metadata, Placement};
 use crate::time::Interval;
@@ -127,6 +127,13 @@ impl PeerTable {
         ping.replica_progress.get(&group).copied()
     }
 
+    /// Returns the rate at which `node` downloads and applies all shards of `log_id` together.
+    pub fn sum_replica_rates(&self, node: NodeId, log_id: LogId, now_ms: u64) -> u64 {
+        let pings = self.get_ping(node, now_ms).into_iter();
+        let replicas = pings.flat_map(|(ping, _)| ping.replica_progress.range(log_id.groups()));
+        replicas.map(|(_, own)| own.rate_bytes_per_s).sum()
+    }
+
     pub fn is_up(&self, node: NodeId, now_ms: u64) -> bool {
         node == self.node_id || self.get_ping(node, now_ms).is_some()
     }
@@ -189,6 +196,15 @@ impl PeerTable {
                             None => !unheard_by_forwarder.contains(&destination),
                         }
                 })
+            })
+    }
+
+    /// Returns whether `node` is up and also receives this node's frames, directly or through another.
+    pub fn can_reach(&self, node: NodeId, now_ms: u64) -> bool {
+        node == self.node_id
+            || self.get_ping(node, now_ms).is_some_and(|(ping, _)| {
+                !ping.unreachable_peers.contains(&self.node_id)
+                    || self.find_forwarder(node, now_ms).is_some()
             })
     }
 

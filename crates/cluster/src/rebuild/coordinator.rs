@@ -70,9 +70,12 @@ impl Coordinator {
             return self.runs.clear();
         };
         let due_ids = metadata.iterate_live_epochs();
-        let due_ids = Vec::from_iter(
-            due_ids.filter_map(|(epoch, record)| select_replay(metadata, epoch, record)),
-        );
+        let due_ids = Vec::from_iter(due_ids.filter_map(|(epoch, record)| {
+            // The shards may lack the reports of such a gap, so a close before their upload loses them.
+            let awaits_uploads =
+                record.has_uncovered_gap() && inputs.has_pending_uploads(epoch, context.now_ms());
+            select_replay(metadata, epoch, record).filter(|id| !(id.is_final && awaits_uploads))
+        }));
         self.runs.retain(|_, run| due_ids.contains(&run.id));
         for id in due_ids {
             if self.runs.values().all(|run| run.id != id) {
@@ -136,7 +139,7 @@ impl Coordinator {
                 run.last_success_ms = now_ms;
             }
             // The node continues the assignment that it has.
-            Response::Failed(Unavailable::Timeout) if inputs.peers.is_up(node, now_ms) => {
+            Response::Failed(Unavailable::Timeout) if inputs.peers.can_reach(node, now_ms) => {
                 return run.send_assignment(context, run_id, node, range);
             }
             _ => {
@@ -159,7 +162,7 @@ impl Coordinator {
         run.advance_scan(context, run_id);
         let nodes = metadata.members.keys().copied();
         let nodes = nodes.filter(|node| {
-            inputs.peers.is_up(*node, now_ms) && !self.backoffs_ms.contains_key(node)
+            inputs.peers.can_reach(*node, now_ms) && !self.backoffs_ms.contains_key(node)
         });
         let nodes = Vec::from_iter(nodes);
         for max_count in 0..ASSIGNMENTS_PER_NODE {

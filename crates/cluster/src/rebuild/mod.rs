@@ -95,9 +95,20 @@ pub(crate) struct RebuildInputs<'a> {
     pub peers: &'a PeerTable,
     pub replicas: &'a ReplicaSet,
     pub key_positions: &'a KeyPositions,
+    pub log_writer: &'a crate::report_log::LogWriter,
 }
 
 impl RebuildInputs<'_> {
+    /// Returns whether a reachable node may still upload objects of `epoch`.
+    fn has_pending_uploads(&self, epoch: Epoch, now_ms: u64) -> bool {
+        let nodes = (self.peers.iterate_nodes()).filter(|&id| self.peers.can_reach(id, now_ms));
+        let mut pings = nodes.filter_map(|id| self.peers.get_ping(id, now_ms));
+        (self.log_writer.list_unlogged_epochs(self.sync)).contains(&epoch)
+            || pings.any(|(ping, _)| {
+                (ping.report.as_ref()).is_some_and(|report| report.unlogged_epochs.contains(&epoch))
+            })
+    }
+
     fn is_metadata_leader(&self) -> bool {
         (self.replicas.get(&RaftGroupId::Metadata)).is_some_and(|replica| replica.is_leader())
     }

@@ -23,12 +23,11 @@ use crate::event::Reply;
 use crate::ids::RaftGroupId;
 use crate::message::{Caller, Request, Response};
 use crate::metadata::{EpochRecord, Loss, Metadata, RebuildChange};
+use crate::resource_budget::MemoryUse;
 use crate::store_calls::{StoreContinuation, StoreResult};
 
 /// A read reserves the size at which a writer ends an object.
 const READ_RESERVATION_BYTES: usize = 4 << 20;
-/// The replay holds this fraction of `memory_budget_mib`, but at least two reservations.
-const BUDGET_DIVISOR: usize = 8;
 const MAX_READ_COUNT: usize = 32;
 /// The collector gets consecutive objects up to this size as one intake.
 const FULL_BATCH_BYTES: usize = 1 << 20;
@@ -241,8 +240,7 @@ impl Worker {
         let has_collector = self.has_collector(now_ms);
         let mut used_bytes = self.tasks.values().map(Task::get_size_bytes).sum::<usize>()
             + self.read_count * READ_RESERVATION_BYTES;
-        let budget_bytes = context.config.memory_budget_mib.saturating_mul(1 << 20);
-        let limit_bytes = (budget_bytes / BUDGET_DIVISOR).max(2 * READ_RESERVATION_BYTES);
+        let limit_bytes = context.budget.get_memory_limit_bytes(MemoryUse::Replay) as usize;
         self.tasks.retain(|&task_id, task| {
             let state = task.get_record(inputs);
             let state =
@@ -276,7 +274,7 @@ impl Worker {
         });
         (self
             .account
-            .get_or_insert_with(|| context.budget.register_account()))
+            .get_or_insert_with(|| context.budget.tables.register_account()))
         .set_usage(used_bytes);
     }
 

@@ -8,10 +8,12 @@ use asterism_storage::Result;
 use super::Replica;
 use crate::checkpoint::{Checkpoint, GroupState};
 use crate::context::Context;
+use crate::disk_monitor::DiskMonitor;
 use crate::ids::RaftGroupId;
 use crate::job::{Task, Worker, WorkerInput, WorkerOutput, WorkerSource};
 use crate::log::{EntryKind, SharedLog};
 use crate::metadata::ResultId;
+use crate::resource_budget::DiskUse;
 use crate::tuning::MIB;
 
 const MAX_JOB_BYTES: u64 = 2 * MIB;
@@ -38,6 +40,10 @@ pub(super) struct ApplyQueue {
     needs_maintenance: bool,
     /// See [`asterism_shard::Shard::get_max_reveal_bytes`].
     pub max_reveal_bytes: u64,
+    /// See [`asterism_shard::Shard::get_unsaved_bytes`].
+    pub unsaved_bytes: u64,
+    /// The disk space that the running job has claimed for a checkpoint.
+    pub checkpoint_claim_bytes: u64,
     /// The metadata before this index may have the key of an epoch that is closed now.
     last_close_index: u64,
     /// The next job writes a checkpoint, unless the last one has at least this index.
@@ -68,6 +74,8 @@ impl ApplyQueue {
             apply_trigger_index: index,
             needs_maintenance: false,
             max_reveal_bytes: 0,
+            unsaved_bytes: 0,
+            checkpoint_claim_bytes: 0,
             last_close_index: 0,
             min_checkpoint_index: 0,
             dispatched_state: checkpoint.state.clone(),
@@ -119,14 +127,14 @@ impl ApplyQueue {
 }
 
 impl Replica {
-    /// Starts the next job, if there is work. `has_disk_space` permits optional writes.
-    pub fn poll_worker(&mut self, context: &mut Context, log: &SharedLog, has_disk_space: bool) {
+    /// Starts the next job, if there is work.
+    pub fn poll_worker(&mut self, context: &mut Context, log: &SharedLog, disk: &mut DiskMonitor) {
         let input = match self.apply_queue.worker {
             WorkerState::Unopened => WorkerInput::default(),
             WorkerState::Idle(_) if !self.needs_reopen() => {
                 let input = match self.recovery {
                     Some(_) => self.take_recovery_input(context.now_ms()),
-                    None => self.take_input(context, log, has_disk_space),
+                    None => self.take_input(context, log, disk),
                 };
                 let Some(input) = input else { return };
                 input
@@ -139,7 +147,7 @@ impl Replica {
                 directory: self.directory.clone(),
                 identity: self.apply_queue.identity,
                 checkpoint: Box::new(self.checkpoint.clone()),
-                budget: context.budget.clone(),
+                budget: context.budget.tables.clone(),
             },
         };
         context.start_job(Task::RunWorker(
@@ -154,7 +162,7 @@ impl Replica {
         &mut self,
         context: &Context,
         log: &SharedLog,
-        has_disk_space: bool,
+        disk: &mut DiskMonitor,
     ) -> Option<WorkerInput> {
         let store = self.consensus.raft.log();
         let blocks_erasure = self.checkpoint.index < self.apply_queue.applied_index
@@ -162,8 +170,14 @@ impl Replica {
                 .is_some_and(|entry| entry.position() < log.erasure_position());
         let is_required =
             blocks_erasure || self.checkpoint.index < self.apply_queue.min_checkpoint_index;
-        let checkpoint = (is_required || has_disk_space && self.is_checkpoint_due(context, log))
-            .then(|| self.plan_checkpoint());
+        let size_bytes = self.estimate_checkpoint_bytes();
+        let checkpoint = (is_required
+            || disk.has_checkpoint_space(size_bytes) && self.is_checkpoint_due(context, log))
+        .then(|| self.plan_checkpoint());
+        if checkpoint.is_some() {
+            disk.claim_checkpoint_space(size_bytes);
+            self.apply_queue.checkpoint_claim_bytes = size_bytes;
+        }
         let has_full_job = self.has_committed_backlog(context, 0);
         let apply_queue = &mut self.apply_queue;
         let first_index = apply_queue.dispatched_index + 1;
@@ -193,7 +207,7 @@ impl Replica {
             first_index,
             entries,
             reads,
-            may_run_maintenance: has_disk_space,
+            may_run_maintenance: disk.has_space(DiskUse::AcceptedWork, 0),
             ..WorkerInput::default()
         })
     }
@@ -211,6 +225,12 @@ impl Replica {
     pub(super) fn get_applied_bytes(&self) -> u64 {
         let store = self.consensus.raft.log();
         store.get_bytes_after(self.checkpoint.index) - self.get_unapplied_bytes()
+    }
+
+    /// A checkpoint has the backlog, and no more new data than the entries since the last one.
+    pub(super) fn estimate_checkpoint_bytes(&self) -> u64 {
+        let state_bytes = self.apply_queue.unsaved_bytes + self.progress.max_result_bytes;
+        state_bytes.min(self.get_applied_bytes()) + self.progress.backlog_bytes
     }
 
     /// Returns how much of `log` the entries that were applied since the checkpoint keep alive.
@@ -273,6 +293,7 @@ impl Replica {
         self.apply_queue.worker = WorkerState::Failed {
             retry_ms: context.now_ms() + REOPEN_DELAY_MS,
         };
+        self.apply_queue.checkpoint_claim_bytes = 0;
         let (worker, output) = result?;
         self.shard_files = worker.get_shard_files();
         self.apply_queue.worker = WorkerState::Idle(worker);
@@ -298,6 +319,7 @@ impl Replica {
             context.now_ms(),
         );
         self.apply_queue.max_reveal_bytes = output.max_reveal_bytes;
+        self.apply_queue.unsaved_bytes = output.unsaved_bytes;
         (self.progress, self.load) = (output.progress, output.load);
         if let (Some(previous), Some(next)) = (&self.metadata, &output.metadata)
             && previous.get_tombstone() != next.get_tombstone()

@@ -104,7 +104,7 @@ impl Replica {
         self.start_read(caller, ReadQuery::Shard(query))
     }
 
-    /// Starts a read. All but the key feed, which may lag, go through the leader's read index.
+    /// Starts a read. All but those that may lag go through the leader's read index.
     pub fn start_read(&mut self, caller: Caller, query: ReadQuery) -> Result<(), Unavailable> {
         let is_leader =
             self.consensus.is_established_leader() && self.consensus.raft.has_committed_in_term();
@@ -114,7 +114,8 @@ impl Replica {
         {
             return Err(Unavailable::Overloaded);
         }
-        if self.consensus.is_active && matches!(query, ReadQuery::Shard(ShardQuery::KeyFeed { .. }))
+        if self.consensus.is_active
+            && matches!(&query, ReadQuery::Shard(query) if query.permits_stale_read())
         {
             requests
                 .confirmed_reads

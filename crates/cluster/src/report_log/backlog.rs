@@ -15,12 +15,11 @@ use crate::context::{Context, Signal};
 use crate::disk_monitor::DiskMonitor;
 use crate::job::{BacklogFiles, BacklogOutcome, BacklogTask, Task};
 use crate::metadata::Metadata;
+use crate::resource_budget::MemoryUse;
 use crate::tuning::MIB;
 
 /// A file uses whole blocks.
 const BLOCK_SIZE_BYTES: u64 = 4096;
-/// The objects in memory take no further one at this fraction of the memory budget.
-const MEMORY_DIVISOR: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Backlog {
@@ -91,8 +90,10 @@ impl Backlog {
 
     fn has_memory_space(&self, context: &Context) -> bool {
         let sizes = (self.resident_objects.values()).map(|object| object.get_reports_bytes());
-        sizes.sum::<usize>()
-            < context.config.memory_budget_mib.saturating_mul(1 << 20) / MEMORY_DIVISOR
+        (sizes.sum::<usize>() as u64)
+            < context
+                .budget
+                .get_memory_limit_bytes(MemoryUse::UnsavedObjects)
     }
 
     /// Requires [`Self::has_space`]. Returns false if a [`BacklogEvent::Saved`] follows.

@@ -80,6 +80,8 @@ pub(super) struct Stream {
 /// The last object, until it is in the store or the backlog.
 struct Write {
     object: Arc<UnsealedObject>,
+    /// The number of intakes whose reports are in `object`.
+    intake_count: usize,
     /// The intakes that are neither released nor timed out.
     intakes: Vec<PendingIntake>,
     stage: Stage,
@@ -157,6 +159,11 @@ impl Stream {
         }
     }
 
+    /// Returns whether `log` has a gap of this stream that is about to close.
+    pub fn has_closable_gap(&self, log: &LogRecord) -> bool {
+        self.is_complete() && log.get_stream(self.id).is_some_and(|record| record.has_gap)
+    }
+
     pub fn has_intakes(&self) -> bool {
         !self.queue.is_empty() || (self.write.iter()).any(|write| !write.intakes.is_empty())
     }
@@ -177,8 +184,7 @@ impl Stream {
             self.advance_intakes(scope);
         }
         self.record.defer_count(scope.min_count_ms);
-        let is_complete =
-            self.logged_count + u64::from(self.is_write_direct()) == self.next_sequence;
+        let is_complete = self.is_complete();
         (self.record).update_record(self.logged_count, is_complete, scope.context.now_ms());
     }
 
@@ -241,11 +247,15 @@ impl Stream {
         .chain(gap)
     }
 
-    /// Returns whether an object is on its way to the store, and none of its intakes is released.
-    fn is_write_direct(&self) -> bool {
-        self.write.as_ref().is_some_and(|write| {
-            !write.is_stalled && matches!(write.stage, Stage::Storing | Stage::Checking(_))
-        })
+    /// Returns whether the store has every object of which an intake is released.
+    fn is_complete(&self) -> bool {
+        let is_write_direct = self.write.as_ref().is_some_and(|write| match write.stage {
+            Stage::Storing | Stage::Checking(_) => !write.is_stalled,
+            // It stays here for good once it has found the close marker.
+            Stage::Stored => true,
+            _ => false,
+        });
+        self.logged_count + u64::from(is_write_direct) == self.next_sequence
     }
 
     /// Returns whether it has moved intakes from the queue to a new object.
@@ -262,8 +272,8 @@ impl Stream {
         while size_bytes < MAX_OBJECT_BYTES
             && let Some(mut pending) = self.queue.pop_front()
         {
-            size_bytes += pending.submission.reports.len();
-            batches.push(std::mem::take(&mut pending.submission.reports));
+            size_bytes += pending.submission.get_reports_bytes();
+            batches.append(&mut pending.submission.reports);
             intakes.push(pending);
         }
         let metric_counts = intakes
@@ -285,6 +295,7 @@ impl Stream {
                 epoch_key: self.epoch_key,
                 batches,
             }),
+            intake_count: intakes.len(),
             intakes,
             stage: Stage::Due { start_ms: now_ms },
             attempt_tick: scope.context.tick_count,
@@ -310,7 +321,7 @@ impl Stream {
         let sizes = self
             .queue
             .iter()
-            .map(|pending| pending.submission.reports.len());
+            .map(|pending| pending.submission.get_reports_bytes());
         !self.queue.is_empty()
             && (self
                 .last_write_ms
@@ -399,11 +410,9 @@ impl Stream {
 
     fn release_write(&mut self, released: &mut ReleasedIntakes) {
         if let Some(write) = &mut self.write {
-            let UnsealedObject {
-                header, batches, ..
-            } = &*write.object;
+            let sequence = write.object.header.id.sequence;
             let intakes = std::mem::take(&mut write.intakes);
-            released.push_object(intakes, batches.len(), header.id.sequence, &self.summary);
+            released.push_object(intakes, write.intake_count, sequence, &self.summary);
         }
     }
 

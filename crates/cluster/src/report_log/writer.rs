@@ -1,5 +1,7 @@
 //! Assigns each intake to a stream, and connects the streams to the store, the disk and the metadata.
 
+use std::collections::BTreeSet;
+
 use asterism_cluster_api::{Cause, CauseCode, GapAnswers, IntakeOutcome, Submission, Unavailable};
 use asterism_protocol::{Epoch, Gap};
 use asterism_report_log::{ObjectId, StoreResponse, StreamId};
@@ -102,7 +104,7 @@ impl LogWriter {
     /// Returns the size of the reports that wait behind the running write of `stream`.
     fn count_waiting_bytes(&self, stream: &Stream) -> u64 {
         let queue = stream.queue.iter();
-        let sizes = queue.map(|pending| pending.submission.reports.len() as u64);
+        let sizes = queue.map(|pending| pending.submission.get_reports_bytes() as u64);
         sizes.sum::<u64>() + self.backlog.get_stream_bytes(stream.epoch, stream.id)
     }
 
@@ -266,8 +268,20 @@ impl LogWriter {
         (self.streams.iter()).find_map(|stream| stream.get_backpressure(now_ms))
     }
 
-    /// Iterates over the epochs of which this node has a backlog, and over the closed ones in whose
-    /// log it may have left an object.
+    /// Lists the epochs of which this node has yet to upload an object, or to close a gap.
+    pub fn list_unlogged_epochs(&self, sync: &MetadataSync) -> BTreeSet<Epoch> {
+        let streams = self.streams.iter().filter(|stream| {
+            let record = (sync.metadata()).and_then(|metadata| metadata.epochs.get(&stream.epoch));
+            record.is_some_and(|record| stream.has_closable_gap(&record.log))
+        });
+        (self.backlog.epochs().iter().copied())
+            .filter(|&epoch| self.backlog.has_objects(epoch))
+            .chain(streams.map(|stream| stream.epoch))
+            .collect()
+    }
+
+    /// Iterates over the unlogged epochs, and over the closed ones of which this node has a backlog or
+    /// may have left an object in the log.
     pub fn iterate_stored_epochs<'a>(
         &'a self,
         sync: &'a MetadataSync,
@@ -277,8 +291,9 @@ impl LogWriter {
                 .is_some_and(|metadata| metadata.is_closed(epoch))
         };
         (self.backlog.epochs().iter().copied())
-            .filter(move |epoch| is_closed(epoch) || self.backlog.has_objects(*epoch))
-            .chain(self.store.iterate_epochs().filter(is_closed))
+            .chain(self.store.iterate_epochs())
+            .filter(is_closed)
+            .chain(self.list_unlogged_epochs(sync))
     }
 
     pub fn collect_gauges(&self, now_ms: u64) -> LogGauges {

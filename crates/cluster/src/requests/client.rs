@@ -177,9 +177,7 @@ pub(crate) fn select_target(
     match metadata.get_result(group) {
         Some(result) if results.contains(&result) => Some(context.node_id),
         Some(_) => peers.select_holder(metadata.get_placement(group)?, now_ms, &mut context.rng),
-        None if matches!(query, ShardQuery::KeyFeed { .. }) && has_current_replica() => {
-            Some(context.node_id)
-        }
+        None if query.permits_stale_read() && has_current_replica() => Some(context.node_id),
         None => peers.find_leader(group, now_ms),
     }
 }
@@ -192,6 +190,7 @@ fn create_empty_response(query: &ShardQuery) -> ShardResponse {
         ShardQuery::KeyFeed { .. } => ShardResponse::KeyFeed(Default::default()),
         ShardQuery::DeltaProgress => ShardResponse::DeltaProgress(Default::default()),
         ShardQuery::Secrets { .. } => ShardResponse::Secrets(Default::default()),
+        ShardQuery::SealedSizes => ShardResponse::SealedSizes(Vec::new()),
         ShardQuery::BarrierProgress => ShardResponse::BarrierProgress {
             channels: Default::default(),
             has_reveals: false,

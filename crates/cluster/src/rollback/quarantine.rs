@@ -37,7 +37,7 @@ const MAX_DOWN_TICKS: u64 = 10;
 pub(super) struct Quarantine {
     evidence: BTreeMap<NodeId, Evidence>,
     /// The peers that were quarantined at their first answer, so that their disks may be old too.
-    unverified_peers: BTreeMap<NodeId, DiskId>,
+    unverified_peers: BTreeSet<NodeId>,
     /// The first nonempty log that each peer has reported. Its later entries were not forgotten.
     first_tails: BTreeMap<(NodeId, RaftGroupId), LogTail>,
     /// The total time for which enough nodes have been up for P3 to apply.
@@ -61,11 +61,15 @@ pub(super) struct Quarantine {
 
 impl Quarantine {
     /// Returns whether a gap of `epoch` is open that may be older than this start. The disk cannot have
-    /// forgotten a report of a later one.
+    /// forgotten a report of a later one. If the metadata has forgotten the gap or its whole epoch, the
+    /// randomness replicas restore it.
     fn has_initial_gap(&self, scope: &RollbackScope, epoch: Epoch) -> bool {
-        let [initial, current] = [self.initial_metadata.as_ref(), scope.sync.metadata()]
-            .map(|metadata| Some(&metadata?.epochs.get(&epoch)?.log));
-        (initial.zip(current)).is_none_or(|(initial, current)| current.shares_gap_with(initial))
+        (self.initial_metadata.as_ref().zip(scope.sync.metadata())).is_none_or(
+            |(initial, current)| {
+                let records = initial.epochs.get(&epoch).zip(current.epochs.get(&epoch));
+                records.is_some_and(|(initial, current)| current.log.shares_gap_with(&initial.log))
+            },
+        )
     }
 
     /// Iterates over the timelines of the voters of `group` that have answered.
@@ -420,25 +424,21 @@ impl RollbackDetector {
         group: RaftGroupId,
         members: &Members,
     ) -> bool {
-        let has_replica = |evidence: &Evidence| evidence.log_tails.contains_key(&group);
-        // Such a peer has applied the same rule, and knows better which gaps are older than its start.
-        let has_left_quarantine = |disk_id: DiskId| {
-            scope.peers.get_last_ping(node).is_some_and(|(ping, _)| {
-                ping.disk_id == disk_id
-                    && !ping.rollback.is_quarantined
-                    && ping.rollback.evidence.as_ref().is_some_and(has_replica)
-            })
-        };
         let Quarantine {
             unverified_peers,
             evidence,
             ..
         } = &self.quarantine;
+        // Such a peer has applied the same rule, and knows better which gaps are older than its start.
+        // Or it has got its replica since its first answer, from a leader that did not need this node.
+        let is_admitted_voter = scope.peers.get_last_ping(node).is_some_and(|(ping, _)| {
+            let tail = (ping.rollback.evidence.as_ref()).and_then(|own| own.log_tails.get(&group));
+            !ping.rollback.is_quarantined && tail > Some(&LogTail::default())
+        });
         members.voters.contains(&node)
-            && (unverified_peers
-                .get(&node)
-                .is_some_and(|&disk_id| !has_left_quarantine(disk_id))
-                || evidence.get(&node).is_some_and(|first| !has_replica(first)))
+            && !is_admitted_voter
+            && (unverified_peers.contains(&node)
+                || (evidence.get(&node)).is_some_and(|first| !first.log_tails.contains_key(&group)))
     }
 
     /// Returns `None` until the replica of `group` has replayed its changes of membership.
@@ -553,9 +553,7 @@ impl RollbackDetector {
             && scope.is_quarantined()
         {
             if ping.rollback.is_quarantined && !self.quarantine.evidence.contains_key(&sender) {
-                self.quarantine
-                    .unverified_peers
-                    .insert(sender, ping.disk_id);
+                self.quarantine.unverified_peers.insert(sender);
             }
             // Every forgotten entry is older than the first answer. A log shrinks only by entries
             // that were not committed.

@@ -27,6 +27,7 @@ use crate::boot::{NodeError, NodeOptions, initialize_disk};
 use crate::ids::DiskId;
 use crate::node::Node;
 use crate::node_state::NodeState;
+use crate::resource_budget::ResourceBudget;
 use crate::stored::WithPath;
 use crate::tuning::Tuning;
 
@@ -70,8 +71,8 @@ pub fn start_node(
     let disk = open_disk(data_directory)?;
     let options = NodeOptions {
         node_id: NodeId(transport.node_id),
+        tuning: Tuning::for_budget(&ResourceBudget::new(&config)),
         config,
-        tuning: Tuning::default(),
         disk: disk.clone(),
         has_report_log: report_log.is_some(),
         seed: rand::random(),

@@ -9,6 +9,7 @@ use crate::metadata::{
 };
 
 const MAX_PIPELINE_LAG_MS: u64 = 120_000;
+use crate::resource_budget::DiskUse;
 
 impl Inspector<'_> {
     pub fn compute_local_status(&self) -> Option<ClusterStatus> {
@@ -69,7 +70,7 @@ impl Inspector<'_> {
                 "A node is catching up, and refuses requests until then",
             );
         }
-        if self.disk.lacks_intake_space() && self.disk.is_cluster_full() {
+        if !self.disk.has_space(DiskUse::Reports, 0) && self.disk.is_cluster_full() {
             add_cause(
                 CauseCode::DiskFull,
                 "Reports are refused, because a shard has no majority of replicas whose free \

@@ -73,7 +73,7 @@ impl Inspector<'_> {
             missing_result_count: self.results.missing_results().len(),
             available_disk_bytes: self.disk.available_bytes(),
             is_disk_low: self.disk.is_low(),
-            used_memory_bytes: self.context.budget.get_used_bytes(),
+            used_memory_bytes: self.context.budget.tables.get_used_bytes(),
             hedge_count: self.context.counters.hedge_count,
             repair_count: self.context.counters.repair_count,
             io_error_count: self.context.counters.io_error_count,

@@ -127,6 +127,7 @@ impl Inspector<'_> {
                 .into_iter())
             .chain(self.log_writer.iterate_stored_epochs(self.sync))
             .collect(),
+            unlogged_epochs: self.log_writer.list_unlogged_epochs(self.sync),
             confirmed_ms: self.clock.get_confirmed_ms(),
             disk_failure_ms: self.disk.get_failure_duration_ms(self.now_ms()),
             has_paused_shards: self.disk.should_pause_shards(),

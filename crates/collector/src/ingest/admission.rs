@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use asterism_cluster_api::{REQUEST_TIMEOUT, Unavailable};
-use asterism_http::{buffer_body, discard_body};
+use asterism_http::{BodyLayout, buffer_body, discard_body};
 use bytes::Bytes;
 use hyper::body::Body;
 use tokio::sync::{Mutex, OwnedMutexGuard};
@@ -118,9 +118,23 @@ pub(crate) struct AdmittedBody {
     /// True if its thread is saturated, so that throughput matters more than latency.
     pub is_backlogged: bool,
     _reservation: Reservation,
+    compute_permit: Option<OwnedMutexGuard<()>>,
 }
 
 impl AdmittedBody {
+    /// Waits until no earlier batch of this thread is being opened. Otherwise a single report would
+    /// wait for one time slice of each of them. The body keeps the permit from its envelopes to its
+    /// layers, so it stays in the core's cache.
+    pub async fn acquire_compute_permit(&mut self) {
+        if self.compute_permit.is_none() && self.bytes.len() > MAX_SMALL_BODY_BYTES {
+            self.compute_permit = Some(COMPUTE_LOCK.with(Arc::clone).lock_owned().await);
+        }
+    }
+
+    pub fn release_compute_permit(&mut self) {
+        self.compute_permit = None;
+    }
+
     /// Keeps the reservation for `bytes`, which are derived from the body and no larger.
     pub fn replace_bytes(self, bytes: Bytes) -> Self {
         assert!(bytes.len() <= self.bytes.len());
@@ -157,13 +171,14 @@ impl Context {
                 }
             }
             let is_backlogged = start.elapsed() >= QUEUE_TIMEOUT / 2;
-            let bytes = self.read_body(body.as_mut(), max_bytes).await?;
+            let bytes = self.read_body(body.as_mut(), max_bytes, source).await?;
             let timeout = source.get_timeout();
             Ok(AdmittedBody {
                 _reservation: self.admission.memory.reserve_bytes(bytes.len()),
                 // A slow upload must leave time for its commit.
                 deadline: (start + timeout).max(Instant::now() + timeout / 2),
                 is_backlogged,
+                compute_permit: None,
                 bytes,
             })
         }
@@ -175,15 +190,6 @@ impl Context {
             Box::pin(sleep_until(refusal_time)).await;
         }
         result
-    }
-
-    /// Waits until no earlier batch of this thread is being opened. Otherwise a single report would
-    /// wait for one time slice of each of them.
-    pub async fn acquire_compute_permit(&self, size_bytes: usize) -> Option<OwnedMutexGuard<()>> {
-        if size_bytes <= MAX_SMALL_BODY_BYTES {
-            return None;
-        }
-        Some(COMPUTE_LOCK.with(Arc::clone).lock_owned().await)
     }
 
     /// Checks that the node and the cluster can take `expected_bytes` of direct reports now.
@@ -206,14 +212,19 @@ impl Context {
         &self,
         body: impl Body<Data = Bytes>,
         max_bytes: usize,
+        source: ReportSource,
     ) -> Result<Bytes, Rejection> {
+        let layout = match source {
+            ReportSource::Direct => BodyLayout::Blocks,
+            ReportSource::Envelope => BodyLayout::Contiguous,
+        };
         let mut reservation = self.admission.memory.reserve_bytes(0);
         let reserve_memory = |body_bytes, memory_bytes| {
             (self.admission).check_memory(reservation.size_bytes, body_bytes)?;
             reservation.grow_to(memory_bytes);
             Ok(())
         };
-        buffer_body(body, max_bytes, reserve_memory).await
+        buffer_body(body, max_bytes, layout, reserve_memory).await
     }
 }
 

@@ -17,12 +17,12 @@ use tokio::sync::{Notify, watch};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Context;
+use crate::ingest::envelopes::EnvelopeOpener;
 use crate::ingest::intake_queue::IntakeQueue;
 use crate::rejection::Rejection;
 use crate::revealed_keys::cache::KeyCache;
 use crate::revealed_keys::feed::KeyFeed;
 use crate::revealed_keys::pending::PendingKeys;
-use crate::server::envelopes::EnvelopeOpener;
 
 const PUBLIC_KEY_TIMEOUT: Duration = Duration::from_secs(2);
 /// Few large commits save the CPU that refusals take. See `journal/unread-queue.md`.

@@ -1,7 +1,8 @@
 //! Shares a scarce resource between the *flows*: the reports of one metric in one epoch.
 //!
-//! Only sealed layers take much credit or disk space, so each flow is charged for those. The
-//! accounts are local to this collector, which is also the one that can refuse what it has charged.
+//! Only sealed layers take much credit or disk space, so each flow is charged for those. A
+//! collector charges what it submits. Disk space outlasts its process and is also taken through the other
+//! collectors, so while it is scarce, the accounts are raised to the sizes that the shards have stored.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,7 +11,11 @@ use std::time::Duration;
 use asterism_cluster_api::{Cause, CauseCode, ClusterView, ScarceResource};
 use asterism_envelope::{BatchQuery, DeliveryResult};
 use asterism_protocol::{Epoch, append_to_batch, parse_batch};
+use asterism_shard::{ShardId, ShardQuery, ShardResponse};
+use futures::future::join_all;
 use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+use tokio::time::timeout;
 
 use crate::Context;
 use crate::ingest::catalog::{Catalog, ReportSource, ValidReport};
@@ -20,6 +25,7 @@ use crate::rejection::Rejection;
 const SHARE_MULTIPLIER: u64 = 8;
 const MIN_SHARE_BYTES: u64 = 1 << 20;
 const HALF_LIFE: Duration = Duration::from_secs(1);
+const SHARD_READ_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The verdict on a batch whose excess flows are left out. A cluster with a metric has a higher
 /// revision, so the relay keeps the envelopes, continues, and sends them again after a final verdict.
@@ -29,7 +35,11 @@ pub(crate) const DEFERRAL_VERDICT: DeliveryResult = DeliveryResult::Provisional(
 type Flow = (Epoch, u32);
 
 #[derive(Default)]
-pub(crate) struct FlowAccounts(Mutex<foldhash::HashMap<Flow, Account>>);
+pub(crate) struct FlowAccounts {
+    accounts: Mutex<foldhash::HashMap<Flow, Account>>,
+    /// Set once the shards' sizes have been requested.
+    first_read: OnceCell<()>,
+}
 
 #[derive(Default)]
 struct Account {
@@ -116,6 +126,46 @@ impl Context {
             None => ExcessFlows::default(),
         }
     }
+
+    /// Returns once the accounts include the floods from before this collector's start, if they matter.
+    pub async fn wait_for_sealed_sizes(&self) {
+        if self.is_disk_space_scarce() {
+            let first_read = &self.flow_accounts.first_read;
+            first_read.get_or_init(|| self.read_sealed_sizes()).await;
+        }
+    }
+
+    fn is_disk_space_scarce(&self) -> bool {
+        self.cluster.get_scarce_resource() >= Some(ScarceResource::DiskSpace)
+    }
+
+    /// A shard that does not answer lowers all sums by about the same factor.
+    async fn read_sealed_sizes(&self) {
+        let view = self.cluster.get_view();
+        let epochs = (view.epochs.iter()).filter(|&(&epoch, _)| view.check_epoch(epoch).is_ok());
+        let shards =
+            epochs.flat_map(|(&epoch, own)| (0..own.shard_count).map(move |index| (epoch, index)));
+        let reads = Vec::from_iter(shards)
+            .into_iter()
+            .map(|(epoch, index)| async move {
+                let read =
+                    (self.cluster).read_shard(epoch, ShardId(index), ShardQuery::SealedSizes);
+                (epoch, timeout(SHARD_READ_TIMEOUT, read).await)
+            });
+        let mut sums_bytes = BTreeMap::<Flow, u64>::new();
+        for (epoch, response) in join_all(reads).await {
+            if let Ok(Ok(ShardResponse::SealedSizes(sizes_bytes))) = response {
+                for (index, size_bytes) in (0..).zip(sizes_bytes).filter(|&(_, size)| size > 0) {
+                    *sums_bytes.entry((epoch, index)).or_default() += size_bytes;
+                }
+            }
+        }
+        let mut accounts = self.flow_accounts.accounts.lock();
+        for (flow, sum_bytes) in sums_bytes {
+            let account = accounts.entry(flow).or_default();
+            account.total_bytes = account.total_bytes.max(sum_bytes);
+        }
+    }
 }
 
 impl FlowAccounts {
@@ -135,7 +185,7 @@ impl FlowAccounts {
         layers: &[(u32, u32)],
         select_balance: impl Fn(&mut Account) -> &mut u64,
     ) {
-        let mut accounts = self.0.lock();
+        let mut accounts = self.accounts.lock();
         for &(metric_index, size_bytes) in layers {
             let account = accounts.entry((epoch, metric_index)).or_default();
             *select_balance(account) += u64::from(size_bytes);
@@ -143,7 +193,7 @@ impl FlowAccounts {
     }
 
     fn find_excess_flows(&self, resource: ScarceResource) -> ExcessFlows {
-        let mut accounts = self.0.lock();
+        let mut accounts = self.accounts.lock();
         let sizes = accounts.iter().map(|(&flow, account)| match resource {
             ScarceResource::Credit => ((flow, resource), account.recent_bytes),
             _ => ((flow, resource), account.total_bytes),
@@ -183,13 +233,16 @@ fn select_excess_keys<K>(
     keys.collect()
 }
 
-/// Ages the accounts, and reports the refused flows to the health status. Runs until it is aborted.
+/// Updates the accounts, and reports the refused flows to the health status. Runs until it is aborted.
 pub(crate) async fn maintain_accounts(context: Arc<Context>) {
     loop {
         tokio::time::sleep(HALF_LIFE).await;
+        if context.is_disk_space_scarce() {
+            context.read_sealed_sizes().await;
+        }
         let (view, mut causes) = (context.cluster.get_view(), Vec::new());
         let excess_epochs = context.find_excess_flows().epochs;
-        let mut accounts = context.flow_accounts.0.lock();
+        let mut accounts = context.flow_accounts.accounts.lock();
         accounts.retain(|&(epoch, _), _| view.check_epoch(epoch).is_ok());
         for (&(epoch, metric_index), account) in accounts.iter_mut() {
             account.recent_bytes /= 2;

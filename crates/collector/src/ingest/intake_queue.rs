@@ -9,14 +9,14 @@ use std::time::Duration;
 
 use asterism_cluster_api::{IntakeOutcome, REQUEST_TIMEOUT, Submission};
 use asterism_http::run_without_wake_delay;
-use asterism_protocol::{Epoch, append_to_batch};
+use asterism_protocol::Epoch;
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{SetOnce, watch};
 use tokio::time::Instant;
 
 use crate::Context;
-use crate::ingest::catalog::ValidReport;
 use crate::ingest::opening::OpeningCounts;
 use crate::rejection::Rejection;
 
@@ -42,14 +42,15 @@ struct QueueState {
     intake: Option<Intake>,
     is_flush_scheduled: bool,
     next_flush_at: Instant,
-    /// The sizes of the last intake's `payload` and `received_reports`. Growing each from zero would
-    /// copy it, and touch fresh pages in every size class of the allocator.
-    last_sizes_bytes: [usize; 2],
+    /// The size of the last intake's `payload`. Growing it from zero would copy it, and touch fresh
+    /// pages in every size class of the allocator.
+    last_payload_bytes: usize,
 }
 
 struct Intake {
     payload: Vec<u8>,
-    received_reports: Vec<u8>,
+    received_batches: Vec<Bytes>,
+    received_bytes: usize,
     counts: OpeningCounts,
     /// The metric index and the size in bytes of each sealed layer.
     sealed_layers: Vec<(u32, u32)>,
@@ -86,7 +87,7 @@ impl IntakeQueue {
             intake: None,
             is_flush_scheduled: false,
             next_flush_at: Instant::now(),
-            last_sizes_bytes: [0; 2],
+            last_payload_bytes: 0,
         };
         Self {
             context,
@@ -98,13 +99,13 @@ impl IntakeQueue {
         }
     }
 
-    /// Appends `payload`, the output of an `IntakeBuilder`, to the next intake. `reports` are the
-    /// same reports as received. Without a `deadline`, the request's time starts with that
+    /// Appends `payload`, the output of an `IntakeBuilder`, to the next intake. `received_batch` has
+    /// the same reports as received. Without a `deadline`, the request's time starts with that
     /// intake.
     pub fn append_reports(
         self: &Arc<Self>,
         payload: &[u8],
-        reports: &[ValidReport<'_>],
+        received_batch: Bytes,
         counts: OpeningCounts,
         sealed_layers: &[(u32, u32)],
         metric_count: u32,
@@ -113,32 +114,22 @@ impl IntakeQueue {
         let runtime = Handle::current();
         (self.context.flow_accounts).charge_credit(self.epoch, sealed_layers);
         let mut state = self.state.lock();
-        let [payload_bytes, reports_bytes] = state.last_sizes_bytes;
-        let sizes_bytes = [
-            payload_bytes.max(payload.len()),
-            reports_bytes.max(
-                reports
-                    .iter()
-                    .map(|report| size_of::<u16>() + report.bytes.len())
-                    .sum(),
-            ),
-        ];
+        let payload_bytes = state.last_payload_bytes.max(payload.len());
         let intake = state
             .intake
-            .get_or_insert_with(|| Intake::new(sizes_bytes, deadline));
+            .get_or_insert_with(|| Intake::new(payload_bytes, deadline));
         intake.payload.extend_from_slice(payload);
-        for report in reports {
-            append_to_batch(&mut intake.received_reports, report.bytes);
-        }
+        intake.received_bytes += received_batch.len();
+        intake.received_batches.push(received_batch);
         intake.counts += counts;
         intake.sealed_layers.extend_from_slice(sealed_layers);
         intake.metric_count = intake.metric_count.max(metric_count);
         intake.deadline = intake.deadline.min(deadline.unwrap_or(intake.deadline));
         let outcome = intake.get_outcome_cell(&runtime);
-        state.last_sizes_bytes = [intake.payload.len(), intake.received_reports.len()];
+        state.last_payload_bytes = intake.payload.len();
         if let Some(intake) = state
             .intake
-            .take_if(|intake| is_intake_full(intake.payload.len(), intake.received_reports.len()))
+            .take_if(|intake| is_intake_full(intake.payload.len(), intake.received_bytes))
         {
             drop(state);
             runtime.spawn(self.clone().submit_intake(intake));
@@ -177,8 +168,7 @@ impl IntakeQueue {
         // Reserved before the first poll, so that intakes waiting for a busy runtime count too.
         let admission = &self.context.admission;
         let reservations = [
-            (admission.memory)
-                .reserve_bytes(intake.payload.capacity() + intake.received_reports.capacity()),
+            (admission.memory).reserve_bytes(intake.payload.capacity() + intake.received_bytes),
             (admission.uncommitted_intakes).reserve_bytes(intake.payload.len()),
         ];
         async move {
@@ -199,7 +189,7 @@ impl IntakeQueue {
                 generation: self.generation,
                 metric_count: intake.metric_count,
                 intake: intake.payload.into(),
-                reports: intake.received_reports.into(),
+                reports: intake.received_batches,
                 timeout: intake.deadline - Instant::now(),
             });
             let outcome = run_without_wake_delay(commit).await;
@@ -222,12 +212,11 @@ impl IntakeQueue {
 }
 
 impl Intake {
-    fn new(sizes_bytes: [usize; 2], deadline: Option<Instant>) -> Self {
-        let [payload, received_reports] =
-            sizes_bytes.map(|size_bytes| Vec::with_capacity(size_bytes.next_power_of_two()));
+    fn new(payload_bytes: usize, deadline: Option<Instant>) -> Self {
         Self {
-            payload,
-            received_reports,
+            payload: Vec::with_capacity(payload_bytes.next_power_of_two()),
+            received_batches: Vec::new(),
+            received_bytes: 0,
             counts: OpeningCounts::default(),
             sealed_layers: Vec::new(),
             metric_count: 0,

@@ -2,10 +2,12 @@
 
 pub(crate) mod admission;
 pub(crate) mod catalog;
+pub(crate) mod envelopes;
 pub(crate) mod fair_share;
 pub(crate) mod intake_queue;
 pub(crate) mod opening;
 pub(crate) mod pause_detector;
+mod received_batch;
 pub(crate) mod replay;
 
 use std::cell::RefCell;
@@ -24,6 +26,7 @@ use crate::ingest::catalog::{Catalog, ReportSource, ValidReport};
 use crate::ingest::fair_share::ExcessFlows;
 use crate::ingest::intake_queue::PendingOutcome;
 use crate::ingest::opening::{Opening, ReportOpener};
+use crate::ingest::received_batch::{copy_reports, share_reports};
 use crate::rejection::Rejection;
 use crate::revealed_keys::pending::PENDING_KEY_TIMEOUT;
 
@@ -133,36 +136,35 @@ impl Collector {
     /// validates them against a view of at least `min_revision`.
     pub async fn ingest_batch(
         &self,
-        body: AdmittedBody,
+        mut body: AdmittedBody,
         opening: Opening,
         source: ReportSource,
         min_revision: u32,
     ) -> Result<Vec<ReportStatus>, Rejection> {
         let (deadline, timeout) = (body.deadline, source.get_timeout());
         let key_deadline = (Instant::now() + PENDING_KEY_TIMEOUT).min(deadline - timeout / 2);
-        let permit = loop {
+        loop {
             // The permit comes first, so that the layers of earlier batches are counted.
-            let permit = self.context.acquire_compute_permit(body.bytes.len());
-            let permit = (timeout_at(deadline - timeout / 4, permit).await)
+            (timeout_at(deadline - timeout / 4, body.acquire_compute_permit()).await)
                 .map_err(|_| Rejection::ComputeQueueFull)?;
             if opening == Opening::AtShards
                 || self.context.config.key_cache_mib == 0
                 || Instant::now() >= key_deadline
                 || !request_pending_keys(&self.catalog.get_snapshot(), &body.bytes, source)?
             {
-                break permit;
+                break;
             }
-            drop(permit);
+            body.release_compute_permit();
             self.context.metrics.pending_key_waits.inc();
             sleep(PENDING_KEY_POLL_INTERVAL).await;
-        };
+        }
         let catalog = Arc::clone(&self.catalog.get_snapshot());
         catalog.view().check_revision(min_revision)?;
         let PendingBatch {
             mut statuses,
             parts,
         } = self.enqueue_batch(&catalog, &body, opening, source).await?;
-        drop((permit, catalog, body));
+        drop((catalog, body));
         let _reservation = self
             .context
             .admission
@@ -242,6 +244,8 @@ impl Collector {
                 .count_rejected_reports(reason, report_count);
         }
 
+        // A body that is a slice of a connection's read buffer would keep all of that allocated.
+        let owned_body = Some(&body.bytes).filter(|bytes| bytes.is_unique());
         let mut opener = ReportOpener::default();
         let mut parts = Vec::from_iter(unknown_part.into_iter().chain(refused_part));
         let mut time_slice_bytes = 0;
@@ -258,7 +262,7 @@ impl Collector {
                         false => epoch.get_queue(source),
                     };
                     let pending = opener.enqueue_reports(
-                        &reports[encoded_range.clone()],
+                        share_reports(&reports[encoded_range.clone()], owned_body),
                         queue,
                         catalog.metric_count(),
                         Some(body.deadline),
@@ -294,7 +298,7 @@ fn enqueue_single_reports(
     SINGLE_REPORT_OPENER.with_borrow_mut(|opener| {
         opener.encode_reports(reports, epoch, opening);
         let queue = epoch.get_queue(ReportSource::Direct);
-        opener.enqueue_reports(reports, queue, catalog.metric_count(), None)
+        opener.enqueue_reports(copy_reports(reports), queue, catalog.metric_count(), None)
     })
 }
 

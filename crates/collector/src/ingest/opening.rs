@@ -3,7 +3,7 @@
 use std::ops::AddAssign;
 use std::sync::Arc;
 
-use asterism_protocol::{InvalidLayer, LayerContext, Tag, read_tag, split_report};
+use asterism_protocol::{InvalidLayer, LayerContext, read_tag, split_report};
 use asterism_shard::IntakeBuilder;
 use bytes::Bytes;
 use smallvec::SmallVec;
@@ -12,6 +12,7 @@ use tokio::time::Instant;
 use crate::ingest::catalog::{OpenEpoch, ValidReport};
 use crate::ingest::intake_queue::{IntakeQueue, PendingOutcome, is_intake_full};
 use crate::revealed_keys::cache::{CachedKey, KeyCache, KeyLookup};
+use crate::revealed_keys::pending::CacheMiss;
 
 /// A key schedule is prefetched this many layers, or about 0.5 µs, before its use.
 const PREFETCH_DISTANCE: usize = 2;
@@ -40,22 +41,16 @@ pub(crate) struct ReportOpener {
     pub misses: Vec<CacheMiss>,
 }
 
-/// A layer whose key is not cached.
-pub(crate) struct CacheMiss {
-    pub tag: Tag,
-    pub has_share: bool,
-    pub threshold: u16,
-}
-
 impl ReportOpener {
     pub fn is_full(&self) -> bool {
         is_intake_full(self.builder.size_bytes(), self.received_bytes)
     }
 
-    /// Moves `reports`, which are those encoded since the last call, to the next intake of `queue`.
+    /// Moves the reports that were encoded since the last call to the next intake of `queue`.
+    /// `received_batch` has the same reports as received.
     pub fn enqueue_reports(
         &mut self,
-        reports: &[ValidReport<'_>],
+        received_batch: Bytes,
         queue: &Arc<IntakeQueue>,
         metric_count: u32,
         deadline: Option<Instant>,
@@ -63,7 +58,7 @@ impl ReportOpener {
         let counts = std::mem::take(&mut self.counts);
         let pending = queue.append_reports(
             self.builder.as_bytes(),
-            reports,
+            received_batch,
             counts,
             &self.sealed_layers,
             metric_count,

@@ -8,10 +8,9 @@
 use std::hash::BuildHasher;
 use std::time::Duration;
 
+use asterism_protocol::Tag;
 use foldhash::fast::RandomState;
 use tokio::time::Instant;
-
-use crate::ingest::opening::CacheMiss;
 
 /// How long a key is pending. It exceeds the usual reveal lag and feed delay of a large cluster.
 pub(crate) const PENDING_KEY_TIMEOUT: Duration = Duration::from_secs(3);
@@ -36,6 +35,13 @@ struct Slot {
     window_end: Option<Instant>,
     /// Set once, when `layer_count` reaches the threshold.
     deadline: Option<Instant>,
+}
+
+/// A layer whose key is not cached.
+pub(crate) struct CacheMiss {
+    pub tag: Tag,
+    pub has_share: bool,
+    pub threshold: u16,
 }
 
 impl PendingKeys {
@@ -105,8 +111,6 @@ impl PendingKeys {
 
 #[cfg(test)]
 mod tests {
-    use asterism_protocol::Tag;
-
     use super::*;
 
     fn create_misses(tag: u128, has_share: bool, count: usize) -> Vec<CacheMiss> {

@@ -15,14 +15,15 @@ use asterism_protocol::{Epoch, MAX_BATCH_SIZE_BYTES, ReportStatus, Slot, parse_b
 use bytes::Bytes;
 use hyper::body::Body;
 use hyper::header::HeaderValue;
+use tokio::time::Instant;
 
 use crate::Collector;
 use crate::ingest::admission::AdmittedBody;
 use crate::ingest::catalog::ReportSource;
+use crate::ingest::envelopes::EnvelopeOpener;
 use crate::ingest::fair_share::DEFERRAL_VERDICT;
 use crate::ingest::opening::Opening;
 use crate::rejection::Rejection;
-use crate::server::envelopes::EnvelopeOpener;
 use crate::server::senders::Sender;
 
 /// Nodes that wake once per tick add up to 50 ms to each of the six steps of a revision's read, and a
@@ -132,7 +133,11 @@ impl Collector {
         sender: Sender,
     ) -> Result<Response, Rejection> {
         let current_revision = match check_relay(sender) {
-            Ok(()) => self.fetch_batch_revision(&query).await,
+            Ok(()) => {
+                let revision = self.fetch_batch_revision(&query).await;
+                self.context.wait_for_sealed_sizes().await;
+                revision
+            }
             Err(rejection) => Err(rejection),
         };
         let result = self.ingest_envelopes(query, body, current_revision).await;
@@ -189,13 +194,14 @@ impl Collector {
             )
             .await?;
         let (opener, carried_epochs, revision, mut verdict, deferred_flows) = opener?;
+        let (has_envelopes, deadline) = (!body.bytes.is_empty(), body.deadline);
         let mut reports = self.open_envelopes(&opener, &carried_epochs, body).await?;
         if let Some(flows) = deferred_flows {
             let others = flows.remove_reports(&self.catalog.get_snapshot(), &reports.bytes)?;
             (reports, verdict) = (reports.replace_bytes(others.into()), DEFERRAL_VERDICT);
         }
         // The relay has confirmed these reports long ago, so no client sees the response time.
-        let statuses = self
+        let mut statuses = self
             .ingest_batch(
                 reports,
                 Opening::AtCollector,
@@ -203,6 +209,9 @@ impl Collector {
                 revision,
             )
             .await?;
+        if has_envelopes && !statuses.contains(&ReportStatus::Accepted) {
+            statuses.push(self.commit_empty_intake(query.epoch, deadline).await?);
+        }
         for status in statuses {
             match status {
                 // A client can cause these, so they must not hold up the others' reports.
@@ -224,14 +233,43 @@ impl Collector {
         Ok(verdict)
     }
 
+    /// Takes the time and the failures of a commit of reports. An answer without it would tell the relay
+    /// that its envelopes are padding, or of a flooded metric.
+    async fn commit_empty_intake(
+        &self,
+        epoch: Epoch,
+        deadline: Instant,
+    ) -> Result<ReportStatus, Rejection> {
+        let pending = {
+            let catalog = self.catalog.get_snapshot();
+            let epoch = catalog
+                .get_open_epoch(epoch)
+                .ok_or(Rejection::PartialCommit)?;
+            let (queue, counts) = (epoch.get_queue(ReportSource::Envelope), Default::default());
+            queue.append_reports(
+                &[],
+                Bytes::new(),
+                counts,
+                &[],
+                catalog.metric_count(),
+                Some(deadline),
+            )
+        };
+        match pending.wait_for_commit().await {
+            Ok(()) => Ok(ReportStatus::Accepted),
+            Err(cause) if cause.status() == ReportStatus::Unavailable => Err(cause),
+            Err(cause) => Ok(cause.status()),
+        }
+    }
+
     /// Returns the batch of the reports in the envelopes of `body`.
     async fn open_envelopes(
         &self,
         opener: &EnvelopeOpener,
         carried_epochs: &[Epoch],
-        body: AdmittedBody,
+        mut body: AdmittedBody,
     ) -> Result<AdmittedBody, Rejection> {
-        let _permit = self.context.acquire_compute_permit(body.bytes.len()).await;
+        body.acquire_compute_permit().await;
         let envelopes = Vec::from_iter(parse_batch(&body.bytes)?);
         let opened = opener.open_envelopes(&envelopes, carried_epochs).await;
         let metrics = &self.context.metrics;

@@ -2,7 +2,6 @@
 
 pub(crate) mod decapsulation;
 pub(crate) mod dispatch;
-pub(crate) mod envelopes;
 pub(crate) mod gateway;
 pub(crate) mod mixing;
 pub(crate) mod routes;

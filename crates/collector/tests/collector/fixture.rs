@@ -41,6 +41,7 @@ pub struct Fixture {
     pub collector: RunningCollector,
     pub shutdown: CancellationToken,
     pub client: reqwest::Client,
+    config: CollectorConfig,
     registry: Registry,
     _token_files: [NamedTempFile; 2],
 }
@@ -65,16 +66,31 @@ impl Fixture {
             METRICS[..2].to_vec(),
         );
         let (mut registry, shutdown) = (Registry::default(), CancellationToken::new());
-        let collector =
-            start_collector(config, cluster.clone(), &mut registry, shutdown.clone()).unwrap();
+        let collector = start_collector(
+            config.clone(),
+            cluster.clone(),
+            &mut registry,
+            shutdown.clone(),
+        )
+        .unwrap();
         Self {
             cluster,
             collector,
             shutdown,
             client: Self::create_client(),
+            config,
             registry,
             _token_files: token_files,
         }
+    }
+
+    /// Replaces the collector with a new one for the same cluster.
+    pub fn restart_collector(&mut self) {
+        std::mem::take(&mut self.shutdown).cancel();
+        self.registry = Registry::default();
+        let (config, shutdown) = (self.config.clone(), self.shutdown.clone());
+        self.collector =
+            start_collector(config, self.cluster.clone(), &mut self.registry, shutdown).unwrap();
     }
 
     pub fn create_client() -> reqwest::Client {

@@ -69,6 +69,18 @@ impl MixingFixture {
         }
     }
 
+    /// Posts `reports` as a relay that accepts provisional verdicts. Without any, the batch is empty.
+    async fn post_reports(&self, reports: &[Vec<u8>]) -> Response {
+        let path = format!("{ENVELOPES_PATH}?epoch={EPOCH}&revision={REVISION}&provisional=1");
+        let request = self.fixture.client.post(self.fixture.build_url(&path));
+        let body = match reports {
+            [] => Vec::new(),
+            _ => encode_batch(&self.seal_reports(EPOCH, reports)),
+        };
+        let request = request.body(body).bearer_auth(RELAY_TOKEN);
+        request.send().await.unwrap()
+    }
+
     /// Returns one envelope for each of `reports`, and then the padding of an upload.
     fn seal_reports(&self, epoch: Epoch, reports: &[Vec<u8>]) -> Vec<Vec<u8>> {
         let size = EnvelopeSize::for_report_size(METRICS[0].report_size_bytes());
@@ -499,20 +511,7 @@ async fn flooded_metric_waits_at_the_relay_while_the_rest_of_its_batch_counts() 
             .sum_counters()
             .accepted
     };
-    let post_reports = async |reports: &[Vec<u8>]| {
-        let path = format!("{ENVELOPES_PATH}?epoch={EPOCH}&revision={REVISION}&provisional=1");
-        let request = fixture.client.post(fixture.build_url(&path));
-        let body = match reports {
-            [] => Vec::new(),
-            _ => encode_batch(&mixing.seal_reports(EPOCH, reports)),
-        };
-        request
-            .body(body)
-            .bearer_auth(RELAY_TOKEN)
-            .send()
-            .await
-            .unwrap()
-    };
+    let post_reports = async |reports: &[Vec<u8>]| mixing.post_reports(reports).await;
     let (deferred, committed) = (
         Some("provisional; revision=0"),
         Some("committed; revision=2"),
@@ -538,6 +537,52 @@ async fn flooded_metric_waits_at_the_relay_while_the_rest_of_its_batch_counts() 
             );
         }
         wait_until(async || count_accepted() == initial_count + accepted_count).await;
+    }
+}
+
+#[tokio::test]
+async fn restarted_collector_still_refuses_the_flooded_metric() {
+    let mut mixing = MixingFixture::start().await;
+    let create_flooded_report =
+        |index: u32| Measurement::new(0, EPOCH, [&index.to_string(), "b", "c"]).seal_report(0, 0);
+    let reports = Vec::from_iter((1..6000).map(create_flooded_report));
+    mixing.fixture.post_batch(&reports).await;
+    *mixing.fixture.cluster.scarce_resource.write() = Some(ScarceResource::DiskSpace);
+
+    mixing.fixture.restart_collector();
+    let other_metric = Measurement::new(1, EPOCH, ["a", "b", "c"]).seal_report(0, 0);
+    let reports = [create_flooded_report(0), other_metric];
+    let response = mixing.post_reports(&reports).await;
+    assert_eq!(get_verdict(&response).1, Some("provisional; revision=0"));
+    assert_eq!(mixing.fixture.count_accepted_reports(), 6000);
+
+    // Without a relay's batch, the periodic read finds the flood.
+    mixing.fixture.restart_collector();
+    wait_until(async || mixing.fixture.post_batch(&reports).await == [503, 204]).await;
+}
+
+#[tokio::test]
+async fn batch_without_an_admitted_report_waits_for_a_commit_like_any_other() {
+    let mixing = MixingFixture::start().await;
+    let (fixture, flooded) = (&mixing.fixture, create_report(EPOCH, 0));
+    fixture.post_batch(&vec![flooded.clone(); 5000]).await;
+    *fixture.cluster.scarce_resource.write() = Some(ScarceResource::DiskSpace);
+    let other_metric = Measurement::new(1, EPOCH, ["a", "b", "c"]).seal_report(0, 0);
+    let padding = mixing
+        .seal_reports(EPOCH, std::slice::from_ref(&flooded))
+        .split_off(1);
+    assert!(!padding.is_empty());
+    let shards = &fixture.cluster.shards;
+    let failure = IntakeOutcome::Unavailable(Unavailable::NoQuorum);
+    for (outcome, expected_status) in [(IntakeOutcome::Accepted, 204), (failure, 503)] {
+        shards.outcomes.lock().insert(EPOCH, outcome);
+        let responses = tokio::join!(
+            mixing.post_reports(std::slice::from_ref(&other_metric)),
+            mixing.post_reports(std::slice::from_ref(&flooded)),
+            mixing.post_envelopes(EPOCH, REVISION, &padding),
+        );
+        let statuses = <[_; 3]>::from(responses).map(|response| response.status());
+        assert_eq!(statuses, [expected_status; 3]);
     }
 }
 

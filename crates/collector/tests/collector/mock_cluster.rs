@@ -127,7 +127,7 @@ impl<S: Shards> Cluster for MockCluster<S> {
             timeout,
             ..
         } = submission;
-        *self.last_logged_reports.write() = reports;
+        *self.last_logged_reports.write() = reports.concat().into();
         if timeout < *self.min_commit_timeout.read() {
             return IntakeOutcome::Unavailable(Unavailable::Timeout);
         }

@@ -511,3 +511,35 @@ fn full_storage_node_without_replicas_erases_the_key_of_a_closed_epoch() {
         status.epochs[0].pending_deletions.is_empty()
     });
 }
+
+/// Sealed layers take as much space in a checkpoint as in the log.
+#[test]
+fn checkpoints_that_free_no_log_leave_the_reserve_to_the_drain_after_a_flood() {
+    let mut simulation = start_cluster(Scenario {
+        shard_count: 6,
+        tuning: Tuning {
+            segment_bytes: 2 * RESERVE_BYTES,
+            ..Tuning::default()
+        },
+        ..create_scenario(600, 1)
+    });
+    simulation.restart_with_budget(2048);
+    while simulation.hosts[&NodeId(1)].disk.get_used_bytes() < RESERVE_BYTES * 5 / 2 {
+        submit_reports(&mut simulation, None, Box::new(|_| {}));
+        simulation.run_for(50);
+    }
+    simulation.run_for(2000);
+    for id in STORAGE_NODES {
+        set_free_bytes(&simulation, id, RESERVE_BYTES * 15 / 16);
+    }
+    simulation.inject_empty_disk(NodeId(3), 100);
+    simulation.run_for(10_000);
+    for id in &STORAGE_NODES[..2] {
+        let free_bytes = simulation.hosts[id].disk.get_available_bytes().unwrap();
+        assert!(
+            free_bytes >= RESERVE_BYTES * 7 / 8,
+            "free_bytes={free_bytes}"
+        );
+    }
+    wait_for_replication(&mut simulation);
+}

@@ -1,6 +1,8 @@
 //! The rebuild of an epoch from the report log, and the replay before each close.
 
-use asterism_cluster_api::{CauseCode, ClusterStatus, EpochState, NodeId, ReadError, Unavailable};
+use asterism_cluster_api::{
+    CauseCode, ClusterStatus, EpochState, IntakeOutcome, NodeId, ReadError, Unavailable,
+};
 use asterism_protocol::Epoch;
 use asterism_report_log::{ObjectId, decode_header};
 use asterism_shard::{ShardId, ShardQuery};
@@ -424,4 +426,78 @@ fn lost_majority_that_hears_no_recovered_node_acknowledges_nothing() {
 #[test]
 fn lost_majority_that_reaches_no_store_either_marks_the_epoch() {
     assert_eq!(return_lost_majority(false), (true, true));
+}
+
+/// The epoch is rebuilt after its grace period, while its collectors still upload their backlogs.
+#[test]
+fn close_of_a_rebuilt_epoch_waits_for_the_reports_of_its_gap() {
+    let mut simulation = start_loaded_epoch(0, 3, 30);
+    simulation.store.outage = Some(StoreOutage::Refused);
+    simulation.run_for(15_000);
+    simulation.stop_faults();
+    simulation.run_for(3000);
+    simulation.lose_shard_majorities();
+    simulation.damage_logs(SURVIVOR, "epochs");
+    simulation.schedule_event(OUTAGE_MS, |own| {
+        (own.store.outage, own.store.next_object_delay_ms) = (None, Some(9000));
+    });
+    simulation.recover_exactly(&[]);
+    simulation.wait_for_final_results();
+    let (expected_count, _) =
+        (simulation.model).compute_rows(EPOCH, |own| own.acknowledged_ms.is_some());
+    let process = simulation.select_ready_process().unwrap();
+    let actual_count = simulation.read_results(process, EPOCH).0.accepted;
+    assert!(
+        actual_count >= expected_count,
+        "{actual_count} of {expected_count}"
+    );
+}
+
+#[test]
+fn removed_node_closes_its_gap_first() {
+    let mut simulation = start_loaded_cluster(0, 3);
+    simulation.store.outage = Some(StoreOutage::Refused);
+    simulation.run_for(5000);
+    simulation.replace_node(NodeId(2));
+    simulation.run_for(10_000);
+    simulation.store.outage = None;
+    simulation.run_until("node 2 is removed", 20_000, |own| {
+        !own.hosts.contains_key(&NodeId(2))
+    });
+    simulation.wait_for_status("the log has no gap", 20_000, |status| {
+        status.health.find_cause(CauseCode::ReportLogGap).is_none()
+    });
+}
+
+/// The storage nodes restart beside the gap of node 4, whose last write ends after the close marker.
+#[test]
+fn object_that_finds_the_close_marker_keeps_no_gap_open() {
+    let mut simulation = super::report_log::start_idle_cluster(30);
+    let (collector, close_ms) = (NodeId(4), simulation.scenario.schedule.close_ms(EPOCH));
+    simulation.store.outage = Some(StoreOutage::Refused);
+    assert_eq!(simulation.submit_report(collector), IntakeOutcome::Accepted);
+    (1..=3).for_each(|id| simulation.inject_crash(NodeId(id), 100));
+    simulation.run_for(close_ms - 1500 - simulation.now_ms);
+    assert!(simulation.is_incomplete(EPOCH));
+    assert_eq!(simulation.submit_report(collector), IntakeOutcome::Accepted);
+    simulation.store.outage = None;
+    simulation.run_for(close_ms - 20 - simulation.now_ms);
+    simulation.store.next_object_delay_ms = Some(10);
+    simulation.schedule_event(5, move |own| own.inject_pause(collector, 900));
+    assert_ne!(simulation.submit_report(collector), IntakeOutcome::Accepted);
+    simulation.wait_for_final_results();
+    assert!(!simulation.is_incomplete(EPOCH));
+}
+
+/// Node 4 sends its pings, but receives no assignment.
+#[test]
+fn rebuild_does_not_wait_for_a_node_that_receives_nothing() {
+    let mut simulation = start_loaded_cluster(0, 3);
+    simulation.lose_shard_majorities();
+    simulation.store.max_delay_ms = 150;
+    simulation.recover_exactly(&[]);
+    simulation.block_links(NodeId(4), 600_000, [0.0, 1.0]);
+    simulation.run_for(10_000);
+    assert!(simulation.get_generation() > 0);
+    simulation.wait_for_rebuild();
 }

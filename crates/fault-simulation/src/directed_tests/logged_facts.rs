@@ -139,8 +139,8 @@ fn relays_get_no_key_of_a_future_epoch_that_the_log_lacks() {
 /// after they have created that epoch. No report opens a gap, so only the relays can show the loss.
 #[test]
 fn uploads_under_a_key_that_only_the_lost_nodes_had_are_marked() {
-    // The recovery is in epoch 2, or after its grace period.
-    [2, 4].into_par_iter().for_each(|recovery_epoch| {
+    // The recovery is in epoch 2, after its grace period, or so late that it gets no shards.
+    [2, 4, 13].into_par_iter().for_each(|recovery_epoch| {
         let mut scenario = create_cluster_scenario(true);
         (scenario.relays.iter_mut()).for_each(|own| own.data_loss = Some(DataLoss::NodeMajority));
         let mut simulation = Simulation::new(scenario);
@@ -154,10 +154,105 @@ fn uploads_under_a_key_that_only_the_lost_nodes_had_are_marked() {
         simulation.run_into_epoch(2, 1000);
         assert_eq!(simulation.run_sessions(10, 50), 10);
         simulation.run_into_epoch(recovery_epoch, 20_000);
+        // Those close without result files.
+        (simulation.model.closed_epochs)
+            .extend((2..recovery_epoch.saturating_sub(8)).map(Epoch::new));
         simulation.recover_from_log(&[]);
         simulation.run_for(5000);
         assert!(simulation.is_incomplete(Epoch::new(2)), "{recovery_epoch}");
     });
+}
+
+/// The nodes are lost in epoch 0 during an outage, and recovered in epoch 1. No client can have used
+/// their key of epoch 2.
+#[test]
+fn loss_of_all_nodes_during_an_outage_marks_no_future_epoch() {
+    let mut scenario = create_cluster_scenario(true);
+    (scenario.relays.iter_mut()).for_each(|own| own.data_loss = Some(DataLoss::NodeMajority));
+    let mut simulation = Simulation::new(scenario);
+    simulation.run_for(3000);
+    simulation.start_relays();
+    simulation.start_browsers();
+    simulation.run_into_epoch(0, 15_000);
+    simulation.store.outage = Some(StoreOutage::Refused);
+    simulation.run_into_epoch(0, 25_000);
+    simulation.erase_all_nodes();
+    simulation.store.outage = None;
+    simulation.run_into_epoch(1, 10_000);
+    simulation.recover_from_log(&[]);
+    simulation.run_into_epoch(2, 10_000);
+    simulation.wait_for_new_commit();
+    let marks = [0, 2].map(|epoch| simulation.is_incomplete(Epoch::new(epoch)));
+    assert_eq!(marks, [true, false]);
+}
+
+/// The lost nodes have opened a gap, and have given the key of epoch 2 to the relays, which hear of the
+/// recovery only after they have confirmed uploads under that key.
+#[test]
+fn uploads_under_a_lost_key_are_marked_if_their_epoch_starts_after_the_recovery() {
+    let mut scenario = create_cluster_scenario(true);
+    (scenario.relays.iter_mut()).for_each(|own| own.data_loss = Some(DataLoss::NodeMajority));
+    let mut simulation = start_simulation(scenario);
+    simulation.start_relays();
+    simulation.run_into_epoch(0, 29_500);
+    simulation.store.outage = Some(StoreOutage::Refused);
+    simulation.run_into_epoch(1, 18_000);
+    for id in simulation.list_relays() {
+        simulation.block_relay_links(id, 18_000, |address| {
+            [f64::from(matches!(address, Address::Node(_))); 2]
+        });
+    }
+    simulation.model.observed_rows.clear();
+    simulation.erase_all_nodes();
+    simulation.store.outage = None;
+    simulation.workload.revealed_keys.clear();
+    simulation.recover_from_log(&[]);
+    simulation.run_into_epoch(2, 1000);
+    assert!(simulation.run_sessions(10, 50) >= 10);
+    simulation.run_into_epoch(2, 15_000);
+    assert!(simulation.is_incomplete(Epoch::new(2)));
+}
+
+/// All nodes return from copies of epoch 0 in epoch 4. The relays have uploads of epoch 2, under a key
+/// that the log lacks, and one of them is down.
+#[test]
+fn deletion_of_a_skipped_epoch_waits_for_every_relay() {
+    let mut scenario = create_cluster_scenario(true);
+    (scenario.relays.iter_mut()).for_each(|own| own.data_loss = Some(DataLoss::NodeMajority));
+    let mut simulation = Simulation::new(scenario);
+    simulation.run_for(3000);
+    simulation.start_relays();
+    simulation.run_into_epoch(0, 29_000);
+    let old_disks = NODES.map(|id| (id, simulation.copy_disk(id, FileCopy)));
+    simulation.store.outage = Some(StoreOutage::Refused);
+    simulation.run_into_epoch(1, 25_000);
+    for (id, disk) in old_disks {
+        simulation.replace_disk(id, disk, 80_000);
+    }
+    simulation.store.outage = None;
+    simulation.run_into_epoch(2, 1000);
+    assert_eq!(simulation.run_sessions(10, 50), 10);
+    simulation.run_into_epoch(4, 10_000);
+    let relay = simulation.list_relays()[0];
+    simulation.kill_relay(relay, 25_000);
+    let epoch = Epoch::new(2);
+    // The skipped epochs close without result files.
+    (simulation.model.closed_epochs).extend([1, 2, 3].map(Epoch::new));
+    assert!(
+        simulation.relays.hosts[&relay]
+            .list_stored_epochs()
+            .contains(&epoch)
+    );
+    for (timeout_ms, expected) in [(20_000, vec![relay.to_string()]), (30_000, Vec::new())] {
+        simulation.wait_for_status(
+            "only a relay that is down is pending",
+            timeout_ms,
+            |status| {
+                (status.epochs.iter())
+                    .any(|own| own.epoch == epoch && own.pending_relays == expected)
+            },
+        );
+    }
 }
 
 /// The offsets are in the grace period of epoch 1, during its close, in the middle of epoch 2, and
@@ -644,5 +739,82 @@ fn old_copy_of_the_store_raises_a_gap_and_loses_its_closed_epochs_again() {
     assert!(simulation.has_cause(NODES[0], CauseCode::ReportLogGap));
     assert_eq!(simulation.list_logged_keys("epochs/0/"), [""; 0]);
     assert_eq!(simulation.list_logged_keys("results/0/").len(), 3);
+    simulation.finish_exactly();
+}
+
+/// Two nodes restart together, and a full disk keeps one in its quarantine until the next epoch has a
+/// gap. That epoch is younger than the start, so the disk cannot have forgotten any of it.
+#[test]
+fn gap_of_an_epoch_that_is_created_after_a_restart_marks_nothing() {
+    (0..8).into_par_iter().for_each(|step| {
+        let mut simulation = start_cluster(false);
+        simulation.run_into_epoch(0, 12_000);
+        for id in [NODES[0], NODES[2]] {
+            simulation.inject_crash(id, 1000);
+        }
+        simulation.run_for(1000 + 200 * step);
+        simulation.inject_full_disk(NODES[2], 25_000);
+        simulation.run_into_epoch(1, 2000);
+        simulation.store.outage = Some(StoreOutage::Refused);
+        simulation.run_into_epoch(1, 15_000);
+        assert!(!simulation.is_incomplete(Epoch::new(1)), "step={step}");
+    });
+}
+
+/// Two of five nodes restart beside a gap, and a new node becomes a voter before they have caught up.
+/// It has no replica at its first answer, but has lost none.
+#[test]
+fn node_that_joins_during_the_restart_of_a_minority_marks_nothing() {
+    (0..4).into_par_iter().for_each(|step| {
+        let mut scenario = Scenario {
+            storage_node_count: 5,
+            replication_factor: Some(5),
+            ..create_cluster_scenario(false)
+        };
+        scenario.schedule.origin_s = Simulation::new(scenario.clone()).now_ms / 1000;
+        let mut simulation = start_simulation(scenario);
+        simulation.run_into_epoch(0, 5000);
+        simulation.store.outage = Some(StoreOutage::ResponsesLost);
+        for id in [NODES[1], NODES[3]] {
+            simulation.inject_crash(id, 3000);
+        }
+        simulation.run_for(3000 + 10 * step);
+        // This loses their first read of the metadata.
+        for id in [NODES[1], NODES[3]] {
+            simulation.block_links(id, 200, [1.0; 2]);
+        }
+        simulation.replace_node(NODES[0]);
+        simulation.run_into_epoch(0, 25_000);
+        assert!(!simulation.is_incomplete(Epoch::new(0)), "step={step}");
+    });
+}
+
+/// All nodes restart before epoch 1 is created, and one reads no metadata until that epoch has a gap.
+#[test]
+fn peers_that_have_created_an_epoch_since_their_restart_mark_nothing() {
+    (0..4).into_par_iter().for_each(|step| {
+        let mut simulation = start_cluster(false);
+        simulation.run_into_epoch(0, 10_000);
+        for id in NODES {
+            simulation.inject_crash(id, 1000);
+        }
+        simulation.run_for(1000 + 50 * step);
+        simulation.block_links(NODES[1], 25_000, [1.0; 2]);
+        simulation.run_into_epoch(1, 2000);
+        simulation.store.outage = Some(StoreOutage::Refused);
+        simulation.run_into_epoch(1, 20_000);
+        assert!(!simulation.is_incomplete(Epoch::new(1)), "step={step}");
+    });
+}
+
+/// The log shows that no epoch of the downtime has taken a report.
+#[test]
+fn recovery_long_after_the_loss_marks_no_epoch_of_the_downtime() {
+    let mut simulation = start_cluster(false);
+    simulation.run_into_epoch(0, 10_000);
+    simulation.erase_all_nodes();
+    simulation.run_into_epoch(5, 10_000);
+    simulation.recover_from_log(&[]);
+    simulation.wait_for_new_commit();
     simulation.finish_exactly();
 }

@@ -1,5 +1,5 @@
-//! A recovery from a survivor that has missed the start or the close of epochs, in a cluster without
-//! a report log. `logged_facts` has the same faults with one.
+//! A recovery from a survivor that has missed the start or the close of epochs. Only a cluster
+//! without a report log needs a backup of its results. `logged_facts` has further faults with one.
 
 use std::path::{Path, PathBuf};
 
@@ -7,8 +7,11 @@ use asterism_cluster_api::{AdminCommand, CauseCode, EpochState, NodeId, Refusal}
 use asterism_protocol::{Epoch, Metric};
 use asterism_storage::Disk;
 
-use super::create_scenario_without_log;
-use super::recovery::{SURVIVOR, VICTIMS, start_without_log};
+use super::recovery::{
+    SURVIVOR, VICTIMS, run_with_and_without_log, start_cluster, start_without_log,
+};
+use super::{create_scenario, create_scenario_without_log};
+use crate::Scenario;
 use crate::model::Rows;
 use crate::simulation::Simulation;
 
@@ -194,61 +197,77 @@ fn restored_result_files_take_effect_after_a_transient_read_error() {
 
 #[test]
 fn epoch_whose_close_is_lost_takes_no_late_report() {
-    let mut simulation = start_without_log(1, 3, 600);
-    simulation.stop_faults();
-    // The survivor confirms this downtime only after 36 s, so the epoch returns to its grace period.
-    simulation.stop_survivors_until(simulation.now_ms + 3_900_000);
-    simulation.lose_victims();
-    simulation.run_until("the survivor is ready", 15_000, |own| own.are_all_ready());
-    let view = &simulation.hosts[&SURVIVOR].process.as_ref().unwrap().view;
-    assert_eq!(
-        view.check_direct_report(Epoch::new(0)),
-        Err(Refusal::EpochStopped(Epoch::new(0)))
-    );
+    run_with_and_without_log(|has_log| {
+        let mut simulation = start_cluster(has_log, 1, 3, 600);
+        simulation.stop_faults();
+        // The survivor confirms this downtime only after 36 s, so the epoch returns to its grace period.
+        simulation.stop_survivors_until(simulation.now_ms + 3_900_000);
+        simulation.lose_victims();
+        simulation.run_until("the survivor is ready", 15_000, |own| own.are_all_ready());
+        let view = &simulation.hosts[&SURVIVOR].process.as_ref().unwrap().view;
+        let expected = if has_log {
+            Refusal::EpochClosed
+        } else {
+            Refusal::EpochStopped
+        };
+        assert_eq!(
+            view.check_direct_report(Epoch::new(0)),
+            Err(expected(Epoch::new(0)))
+        );
+    });
 }
 
 #[test]
-fn epoch_that_the_slow_clock_of_the_survivor_hides_is_marked() {
-    let mut simulation = start_without_log(2, 3, 100);
-    let schedule = simulation.scenario.schedule;
-    simulation.stop_survivors_until(schedule.start_ms(Epoch::new(1)) + 3000);
-    for id in [SURVIVOR, COLLECTOR] {
-        simulation.get_host_mut(id).clock_offset_ms = -90_000;
-    }
-    simulation.lose_victims();
-    for id in [SURVIVOR, COLLECTOR] {
-        simulation.get_host_mut(id).clock_offset_ms = 0;
-    }
-    simulation.run_to(schedule.start_ms(Epoch::new(2)) + 3000);
-    let marks = [0, 1, 2].map(|epoch| simulation.is_incomplete(Epoch::new(epoch)));
-    assert_eq!(marks, [true, true, false]);
+fn epoch_that_the_slow_clock_of_the_survivor_hides_is_marked_unless_it_is_logged() {
+    run_with_and_without_log(|has_log| {
+        let mut simulation = start_cluster(has_log, 2, 3, 100);
+        let schedule = simulation.scenario.schedule;
+        simulation.stop_survivors_until(schedule.start_ms(Epoch::new(1)) + 3000);
+        for id in [SURVIVOR, COLLECTOR] {
+            simulation.get_host_mut(id).clock_offset_ms = -90_000;
+        }
+        simulation.lose_victims();
+        for id in [SURVIVOR, COLLECTOR] {
+            simulation.get_host_mut(id).clock_offset_ms = 0;
+        }
+        simulation.run_to(schedule.start_ms(Epoch::new(2)) + 3000);
+        let marks = [0, 1, 2].map(|epoch| simulation.is_incomplete(Epoch::new(epoch)));
+        assert_eq!(marks, [!has_log, !has_log, false]);
+    });
 }
 
 #[test]
 fn fast_clock_during_a_recovery_does_not_cost_the_grace_period() {
-    let mut simulation = start_without_log(2, 3, 100);
-    let schedule = simulation.scenario.schedule;
-    simulation.stop_faults();
-    simulation.stop_survivors_until(simulation.now_ms + 3000);
-    simulation.get_host_mut(COLLECTOR).clock_offset_ms = 200_000;
-    simulation.lose_victims();
-    simulation.get_host_mut(COLLECTOR).clock_offset_ms = 0;
-    simulation.run_to(schedule.start_ms(Epoch::new(1)) + 1000);
-    let view = &simulation.hosts[&SURVIVOR].process.as_ref().unwrap().view;
-    assert_eq!(view.check_direct_report(Epoch::new(0)), Ok(()));
+    run_with_and_without_log(|has_log| {
+        let mut simulation = start_cluster(has_log, 2, 3, 100);
+        let schedule = simulation.scenario.schedule;
+        simulation.stop_faults();
+        simulation.stop_survivors_until(simulation.now_ms + 3000);
+        simulation.get_host_mut(COLLECTOR).clock_offset_ms = 200_000;
+        simulation.lose_victims();
+        simulation.get_host_mut(COLLECTOR).clock_offset_ms = 0;
+        simulation.run_to(schedule.start_ms(Epoch::new(1)) + 1000);
+        let view = &simulation.hosts[&SURVIVOR].process.as_ref().unwrap().view;
+        assert_eq!(view.check_direct_report(Epoch::new(0)), Ok(()));
+    });
 }
 
 #[test]
 fn fast_clock_during_a_recovery_in_the_grace_period_does_not_cost_its_rest() {
-    let mut simulation = Simulation::new(create_scenario_without_log(400, 100));
-    let schedule = simulation.scenario.schedule;
-    simulation.run_to(schedule.start_ms(Epoch::new(1)) + 3000);
-    simulation.get_host_mut(COLLECTOR).clock_offset_ms = 200_000;
-    simulation.lose_victims();
-    simulation.get_host_mut(COLLECTOR).clock_offset_ms = 0;
-    simulation.run_to(schedule.close_ms(Epoch::new(0)) - 30_000);
-    let view = &simulation.hosts[&SURVIVOR].process.as_ref().unwrap().view;
-    assert_eq!(view.check_direct_report(Epoch::new(0)), Ok(()));
+    run_with_and_without_log(|has_log| {
+        let mut simulation = Simulation::new(Scenario {
+            has_report_log: has_log,
+            ..create_scenario(400, 100)
+        });
+        let schedule = simulation.scenario.schedule;
+        simulation.run_to(schedule.start_ms(Epoch::new(1)) + 3000);
+        simulation.get_host_mut(COLLECTOR).clock_offset_ms = 200_000;
+        simulation.lose_victims();
+        simulation.get_host_mut(COLLECTOR).clock_offset_ms = 0;
+        simulation.run_to(schedule.close_ms(Epoch::new(0)) - 30_000);
+        let view = &simulation.hosts[&SURVIVOR].process.as_ref().unwrap().view;
+        assert_eq!(view.check_direct_report(Epoch::new(0)), Ok(()));
+    });
 }
 
 /// Starts the lost nodes again, and returns 10 s into epoch 1. That ends any partition.
@@ -313,67 +332,92 @@ fn lose_metadata_logs(simulation: &mut Simulation, loss_ms: u64) -> Metric {
 
 #[test]
 fn epoch_and_metric_that_only_a_node_without_metadata_knows_are_kept() {
-    let mut simulation = start_without_log(4, 3, 30);
-    let loss_ms = simulation.scenario.schedule.close_ms(Epoch::new(1)) + 5000;
-    let metric = lose_metadata_logs(&mut simulation, loss_ms);
-    simulation.run_for(15_000);
-    let view = &simulation.hosts[&SURVIVOR].process.as_ref().unwrap().view;
-    assert_eq!(view.metrics.last(), Some(&metric));
-    assert!(!simulation.read_epoch_rows(Epoch::new(1)).is_empty());
+    run_with_and_without_log(|has_log| {
+        let mut simulation = start_cluster(has_log, 4, 3, 30);
+        let loss_ms = simulation.scenario.schedule.close_ms(Epoch::new(1)) + 5000;
+        let metric = lose_metadata_logs(&mut simulation, loss_ms);
+        simulation.run_for(15_000);
+        let view = &simulation.hosts[&SURVIVOR].process.as_ref().unwrap().view;
+        assert_eq!(view.metrics.last(), Some(&metric));
+        assert!(!simulation.read_epoch_rows(Epoch::new(1)).is_empty());
+    });
 }
 
 #[test]
 fn intact_shards_of_an_epoch_that_the_surviving_metadata_lacks_are_kept() {
-    let mut simulation = start_without_log(4, 3, 60);
-    let start_ms = simulation.scenario.schedule.start_ms(Epoch::new(1));
-    simulation.schedule_event(start_ms + 3000 - simulation.now_ms, |simulation| {
-        simulation.stop_faults()
+    run_with_and_without_log(|has_log| {
+        let mut simulation = start_cluster(has_log, 4, 3, 60);
+        let start_ms = simulation.scenario.schedule.start_ms(Epoch::new(1));
+        simulation.schedule_event(start_ms + 3000 - simulation.now_ms, |simulation| {
+            simulation.stop_faults()
+        });
+        let loss_ms = start_ms + 25_000;
+        lose_metadata_logs(&mut simulation, loss_ms);
+        simulation.run_for(5000);
+        let process = simulation.select_ready_process().unwrap();
+        let (counters, _) = simulation.read_results(process, Epoch::new(1));
+        let reports = simulation.model.reports.iter();
+        let acknowledged_count = reports
+            .filter(|tracked| tracked.report.epoch == Epoch::new(1))
+            .filter(|tracked| {
+                tracked
+                    .acknowledged_ms
+                    .is_some_and(|time_ms| time_ms <= loss_ms)
+            })
+            .count() as u64;
+        assert!(acknowledged_count > 0);
+        assert!(
+            counters.accepted >= acknowledged_count,
+            "the intact shards are discarded"
+        );
+        assert!(!simulation.is_incomplete(Epoch::new(1)));
     });
-    let loss_ms = start_ms + 25_000;
-    lose_metadata_logs(&mut simulation, loss_ms);
-    simulation.run_for(5000);
-    let process = simulation.select_ready_process().unwrap();
-    let (counters, _) = simulation.read_results(process, Epoch::new(1));
-    let reports = simulation.model.reports.iter();
-    let acknowledged_count = reports
-        .filter(|tracked| tracked.report.epoch == Epoch::new(1))
-        .filter(|tracked| {
-            tracked
-                .acknowledged_ms
-                .is_some_and(|time_ms| time_ms <= loss_ms)
-        })
-        .count() as u64;
-    assert!(acknowledged_count > 0);
-    assert!(
-        counters.accepted >= acknowledged_count,
-        "the intact shards are discarded"
-    );
-    assert!(!simulation.is_incomplete(Epoch::new(1)));
 }
 
 #[test]
 fn retirement_that_the_survivor_missed_is_kept() {
-    for has_storage_copy in [true, false] {
-        let mut simulation = start_without_log(4, 3, 600);
-        simulation.inject_crash(SURVIVOR, 8000);
-        simulation.run_for(5000);
-        let metric = simulation.workload.metrics[0].clone();
-        let command = AdminCommand::RetireMetric(metric.name().into());
-        assert_eq!(simulation.send_command(VICTIMS[0], command), Some(Ok(())));
-        simulation.run_for(2000);
-        simulation.inject_crash(COLLECTOR, 100);
-        for id in VICTIMS {
-            match has_storage_copy {
-                true => simulation.damage_logs(id, "metadata"),
-                false => simulation.inject_empty_disk(id, 100),
+    run_with_and_without_log(|has_log| {
+        for has_storage_copy in [true, false] {
+            let mut simulation = start_cluster(has_log, 4, 3, 600);
+            simulation.inject_crash(SURVIVOR, 8000);
+            simulation.run_for(5000);
+            let metric = simulation.workload.metrics[0].clone();
+            let command = AdminCommand::RetireMetric(metric.name().into());
+            assert_eq!(simulation.send_command(VICTIMS[0], command), Some(Ok(())));
+            simulation.run_for(2000);
+            simulation.inject_crash(COLLECTOR, 100);
+            for id in VICTIMS {
+                match has_storage_copy {
+                    true => simulation.damage_logs(id, "metadata"),
+                    false => simulation.inject_empty_disk(id, 100),
+                }
             }
+            simulation.run_outage();
+            simulation.run_recovery(SURVIVOR, &[]);
+            let view = &simulation.hosts[&SURVIVOR].process.as_ref().unwrap().view;
+            assert!(
+                view.retired_metrics.contains_key(&metric.id()),
+                "the metric is active, has_storage_copy={has_storage_copy}"
+            );
         }
-        simulation.run_outage();
-        simulation.run_recovery(SURVIVOR, &[]);
-        let view = &simulation.hosts[&SURVIVOR].process.as_ref().unwrap().view;
-        assert!(
-            view.retired_metrics.contains_key(&metric.id()),
-            "the metric is active, has_storage_copy={has_storage_copy}"
-        );
+    });
+}
+
+/// The faults of `missed_epochs_are_marked_and_get_their_results_from_a_backup`.
+#[test]
+fn missed_epochs_get_their_results_from_the_report_log() {
+    let mut simulation = start_cluster(true, 1, 3, 12);
+    let (schedule, epochs) = (simulation.scenario.schedule, [0, 2, 10].map(Epoch::new));
+    let loss_ms = schedule.start_ms(Epoch::new(13));
+    for id in [SURVIVOR, COLLECTOR] {
+        simulation.inject_crash(id, loss_ms + 100 - simulation.now_ms);
     }
+    simulation.run_to(schedule.start_ms(Epoch::new(12)));
+    let expected = epochs.map(|epoch| simulation.read_epoch_rows(epoch));
+    simulation.run_to(loss_ms);
+    simulation.lose_victims();
+    simulation.run_for(15_000);
+    assert!(epochs.map(|epoch| simulation.read_epoch_rows(epoch)) == expected);
+    let status = simulation.fetch_status().unwrap();
+    assert!(status.epochs.iter().all(|epoch| !epoch.is_incomplete));
 }

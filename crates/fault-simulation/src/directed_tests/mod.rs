@@ -21,6 +21,7 @@ mod public_keys;
 mod rebuilds;
 mod receipts;
 mod recovery;
+mod relay_rollbacks;
 mod relay_zones;
 mod report_log;
 mod restarts;

@@ -6,8 +6,8 @@ use std::rc::Rc;
 
 use asterism_cluster::JobQueue;
 use asterism_cluster_api::{
-    AdminCommand, ClusterStatus, NodeCommand, NodeFault, NodeHealth, NodeId, ReadError, StopRisk,
-    Unavailable,
+    AdminCommand, CauseCode, ClusterStatus, NodeCommand, NodeFault, NodeHealth, NodeId, ReadError,
+    StopRisk, Unavailable,
 };
 use asterism_protocol::Epoch;
 use asterism_shard::{ShardId, ShardQuery};
@@ -339,6 +339,8 @@ fn result_file_that_is_restored_on_another_node_returns_to_its_holders() {
             storage_node_count: 4,
             replication_factor: Some(3),
             shard_count: 1,
+            // A report log would restore the file by itself.
+            has_report_log: false,
             ..create_scenario(10, 1)
         },
     );
@@ -360,6 +362,8 @@ fn result_file_that_is_restored_on_another_node_returns_to_its_holders() {
         simulation.inject_crash(id, 100);
     }
     simulation.run_for(15_000);
+    let health = simulation.fetch_status().unwrap().health;
+    assert!(health.find_cause(CauseCode::ResultsUnavailable).is_some());
     simulation.inject_crash(other, 100);
     let disk = simulation.hosts[&other].disk.clone();
     disk.create_directory(directory).unwrap();

@@ -36,7 +36,7 @@ fn add_load(mut simulation: Simulation) -> Simulation {
     simulation
 }
 
-fn count_acknowledgements(simulation: &mut Simulation, duration_ms: u64) -> usize {
+pub(super) fn count_acknowledgements(simulation: &mut Simulation, duration_ms: u64) -> usize {
     let start_ms = simulation.now_ms;
     simulation.run_for(duration_ms);
     let reports = simulation.model.reports.iter();
@@ -110,8 +110,7 @@ fn follower_catches_up_over_a_link_on_which_an_append_takes_seconds() {
     );
 }
 
-/// The floor of the throttle is 32 KiB/s here, and 16 MiB/s in production. Each of the three shards has
-/// a third of it, and the link from its leader is slower than that.
+/// The floor of the throttle is 32 KiB/s here, and 16 MiB/s in production.
 #[test]
 fn follower_below_the_floor_of_the_throttle_catches_up_only_after_the_load() {
     // Readers would add their deadline of 30 s, which a leader on that link misses.
@@ -124,8 +123,7 @@ fn follower_below_the_floor_of_the_throttle_catches_up_only_after_the_load() {
     let mut simulation = add_load(simulation);
     (0..8).for_each(|_| simulation.send_new_reports());
     let expected_count = count_acknowledgements(&mut simulation, 10_000);
-    // The limit applies to each of the two leaders, so the node receives 20 kB/s.
-    simulation.network.bytes_per_ms.insert(FAULTY_NODE, 10);
+    (simulation.network.shared_bytes_per_ms).insert(FAULTY_NODE, 20);
     simulation.inject_empty_disk(FAULTY_NODE, 100);
     simulation.run_for(50_000);
     let actual_count = count_acknowledgements(&mut simulation, 10_000);
@@ -137,7 +135,7 @@ fn follower_below_the_floor_of_the_throttle_catches_up_only_after_the_load() {
     let status = simulation.fetch_status().unwrap();
     assert_eq!(status.epochs[0].tolerated_failure_count, 0);
     simulation.stop_faults();
-    // At 10 kB/s, the log that the node has missed takes 870 s.
+    simulation.network.shared_bytes_per_ms.clear();
     simulation.network.bytes_per_ms.insert(FAULTY_NODE, 20);
     simulation.wait_for_status("the replicas are rebuilt", 600_000, |status| {
         status.epochs[0].tolerated_failure_count == 1

@@ -640,17 +640,15 @@ fn outdated_outage_in_the_metadata_marks_nothing_beside_an_empty_disk() {
 fn restart_without_a_witness_beside_an_empty_disk_marks_the_epoch() {
     let relays = RelayScenario {
         relay_count: 2,
-        data_loss: Some(DataLoss::RelayDisks),
         ..FLEET
     };
     let mut simulation = start_fleet(50, 10, relays);
     assert_eq!(simulation.run_sessions(30, 50), 30);
     simulation.stop_nodes(1000);
-    // The disk is intact. This only permits its new ID.
-    simulation.get_relay_host(RELAYS[1]).has_lost_data = true;
     simulation.kill_relay(RELAYS[1], 2000);
     simulation.erase_relay_disk(RELAYS[0], 2000);
     simulation.wait_for_first_close();
+    assert_eq!(simulation.summary.unwitnessed_start_count, 1);
     assert_eq!(simulation.count_waiting_reports(), 0);
     let is_marked = simulation.fetch_status().unwrap().epochs[0].is_incomplete;
     assert!(is_marked);

@@ -38,11 +38,11 @@ pub(super) fn start_without_log(seed: u64, storage_node_count: u16, length_s: u6
     start_cluster(false, seed, storage_node_count, length_s)
 }
 
-fn run_with_and_without_log(run_test: impl Fn(bool) + Sync + Send) {
+pub(super) fn run_with_and_without_log(run_test: impl Fn(bool) + Sync + Send) {
     [false, true].into_par_iter().for_each(run_test);
 }
 
-fn start_cluster(
+pub(super) fn start_cluster(
     has_report_log: bool,
     seed: u64,
     storage_node_count: u16,

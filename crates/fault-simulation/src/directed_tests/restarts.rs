@@ -1,5 +1,8 @@
 //! Graceful restarts, in virtual time, so that no refusal can be due to a slow machine.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use asterism_cluster::{Event, TICK_INTERVAL_MS};
 use asterism_cluster_api::{IntakeOutcome, NodeId, REQUEST_TIMEOUT};
 use asterism_protocol::Epoch;
@@ -58,5 +61,18 @@ fn rolling_restart_refuses_nothing_on_other_nodes() {
             simulation.send_reports_until(id, |simulation| simulation.now_ms >= end_ms);
             simulation.run_for(2 * REQUEST_TIMEOUT.as_millis() as u64);
         }
+    }
+}
+
+/// A periodic pass of the scrub often reaches the manifest of a replica that a close has deleted.
+#[test]
+fn frequent_closes_do_not_delay_the_approval_of_a_stop() {
+    let mut simulation = crate::start_simulation(create_scenario(2, 1));
+    for _ in 0..20 {
+        simulation.run_for(3000);
+        let is_approved = Rc::new(Cell::new(false));
+        let flag = is_approved.clone();
+        simulation.check_stop(NodeId(1), move |_| flag.set(true));
+        simulation.run_until("the stop is approved", 5000, |_| is_approved.get());
     }
 }

@@ -1191,7 +1191,7 @@ fn restore_beside_discarded_replica(has_report_log: bool) -> (Simulation, Range<
     let disk = &simulation.hosts[&WITNESS].disk;
     copy_file(&witness_disk, disk, Path::new("node-state"));
     // The witness has restarted together with node 3, so both wait for node 2.
-    discard_replica_of_witness(&mut simulation, 10_000 + RESTART_TIMEOUT_MS);
+    discard_replica_of_witness(&mut simulation, 10_000 + 4000);
     simulation.run_for(20_000);
     (simulation, lost_ms)
 }

@@ -4,6 +4,7 @@ use asterism_cluster::{JobQueue, RaftGroupId};
 use asterism_cluster_api::{CauseCode, ClusterStatus, EpochState, NodeFault, NodeId};
 
 use super::create_scenario;
+use super::rebuilds::count_acknowledgements;
 use crate::simulation::Simulation;
 use crate::{Profile, Scenario, start_simulation};
 
@@ -220,6 +221,33 @@ fn run_until_step_down() -> Simulation {
         !list_leaders(status).contains(&slow_leader)
     });
     simulation
+}
+
+/// Whether a queue builds up depends on the workload. Without one, the node is right to keep leading.
+#[test]
+fn links_that_barely_carry_the_load_of_a_leader_do_not_limit_the_intake() {
+    let mut simulation = Simulation::new(Scenario {
+        profile: Profile::Overlapping,
+        ..create_scenario(600, 1)
+    });
+    simulation.run_for(10_000);
+    simulation.start_clients();
+    (0..8).for_each(|_| simulation.send_new_reports());
+    let expected_count = count_acknowledgements(&mut simulation, 10_000);
+    let limits = [2, 3, 4].map(|id| ((NodeId(1), NodeId(id)), 48));
+    simulation.network.link_bytes_per_ms.extend(limits);
+    for _ in 0..24 {
+        simulation.run_for(10_000);
+        let status = simulation.fetch_status();
+        if status.is_some_and(|status| !list_leaders(&status).contains(&Some(NodeId(1)))) {
+            return;
+        }
+    }
+    let actual_count = count_acknowledgements(&mut simulation, 10_000);
+    assert!(
+        actual_count > expected_count * 8 / 10,
+        "{actual_count} of {expected_count}"
+    );
 }
 
 #[test]

@@ -6,12 +6,16 @@ use asterism_cluster_api::{AdminCommand, NodeId};
 use crate::simulation::{Host, Simulation, create_member};
 
 impl Simulation {
-    /// Adds a storage node, then removes another.
     pub(super) fn inject_replacement(&mut self, _: NodeId, _: u64) {
-        if std::mem::replace(&mut self.faults.is_replacing, true) {
-            return;
+        if !self.faults.is_replacing {
+            let old = self.select_storage_node();
+            self.replace_node(old);
         }
-        let old = self.select_storage_node();
+    }
+
+    /// Adds a storage node, then removes `old`.
+    pub fn replace_node(&mut self, old: NodeId) {
+        self.faults.is_replacing = true;
         let new = NodeId(self.hosts.keys().next_back().expect("there is a node").0 + 1);
         self.execute_command(
             AdminCommand::AddNode(create_member(new, true)),

@@ -15,16 +15,16 @@ const OUTAGES: [StoreOutage; 3] = [
 
 impl Simulation {
     /// Returns whether `epoch` may have a gap in its log, and nothing may be able to prove that the
-    /// disks are current: a node has lost data, or a majority has restarted together.
+    /// disks are current: a majority has restarted or has lost data at the same time.
     pub fn is_unverifiable(&self, epoch: Epoch) -> bool {
-        self.faults.gap_epochs.contains(&epoch) && !self.faults.damaged_nodes.is_empty()
-            || self.faults.restart_epochs.contains(&epoch)
+        self.faults.restart_epochs.contains(&epoch)
     }
 
-    /// Must follow each end of a process.
+    /// Must follow each end of a process, each loss of data, and each start of an outage.
     pub(super) fn record_restart_epochs(&mut self) {
-        let hosts = self.hosts.values();
-        let starting_hosts = hosts.filter(|host| host.is_storage && !host.is_ready());
+        let starting_hosts = self.hosts.iter().filter(|(id, host)| {
+            host.is_storage && (!host.is_ready() || self.faults.damaged_nodes.contains(id))
+        });
         if starting_hosts.count() > self.scenario.get_minority_size() {
             let epochs = self.faults.gap_epochs.difference(&self.model.closed_epochs);
             self.faults.restart_epochs.extend(epochs);
@@ -46,6 +46,8 @@ impl Simulation {
         let epochs = self.scenario.iterate_epochs(self.now_ms - time_ms..=end_ms);
         (self.faults.gap_epochs)
             .extend(epochs.filter(|epoch| !self.model.closed_epochs.contains(epoch)));
+        // Nodes that are down already restart beside this gap too.
+        self.record_restart_epochs();
         self.faults.active_count += 1;
         self.schedule_event(duration_ms, |simulation| {
             simulation.faults.active_count -= 1;

@@ -119,7 +119,10 @@ pub(crate) struct RelayFaults {
     /// Whether a machine has booted, or a disk was destroyed, since all relays were healthy.
     has_booted: bool,
     has_destroyed_disk: bool,
-    /// The epochs that were not closed while both held. A boot may have restored a snapshot, and
+    /// The same for a loss of data on several relays of one zone, unless that damage is still hidden.
+    has_lost_zone: bool,
+    /// The epochs that were not closed while the first two held, or while the cluster reported that it
+    /// depends on a lost zone. A boot may have restored a snapshot, and
     /// only the destroyed disk could have shown that, so the cluster must assume a loss.
     pub undecidable_epochs: BTreeSet<Epoch>,
     active_count: usize,
@@ -143,6 +146,13 @@ impl Simulation {
             }
             let is_healthy = simulation.relays.faults.is_idle() && simulation.are_relays_healthy();
             simulation.record_undecidable_epochs();
+            // The effect of the last fault then overlaps the next one.
+            if is_healthy
+                && (simulation.list_relays().into_iter())
+                    .any(|id| simulation.is_delivery_behind(id))
+            {
+                simulation.relays.overlap_times_ms.push(simulation.now_ms);
+            }
             // Once `/healthz` answers 200 everywhere, any other disk may be lost.
             if is_healthy || profile == Profile::Overlapping {
                 simulation.inject_relay_fault();
@@ -155,13 +165,23 @@ impl Simulation {
         let is_healthy = self.relays.faults.is_idle() && self.are_relays_healthy();
         let start_ms = self.now_ms - self.get_log_time_ms();
         let faults = &mut self.relays.faults;
-        if faults.has_booted && faults.has_destroyed_disk {
+        if faults.has_booted && faults.has_destroyed_disk
+            || faults.has_lost_zone && !self.relays.is_zone_tolerant
+        {
             let epochs = self.scenario.iterate_epochs(start_ms..=self.now_ms);
             (faults.undecidable_epochs)
                 .extend(epochs.filter(|epoch| !self.model.closed_epochs.contains(epoch)));
         }
         faults.has_booted &= !is_healthy;
         faults.has_destroyed_disk &= !is_healthy;
+        faults.has_lost_zone &= !is_healthy || faults.has_hidden_damage;
+    }
+
+    pub(super) fn record_unwitnessed_start(&mut self) {
+        let faults = &mut self.relays.faults;
+        (faults.has_booted, faults.has_destroyed_disk) = (true, true);
+        self.record_undecidable_epochs();
+        self.summary.unwitnessed_start_count += 1;
     }
 
     fn inject_relay_fault(&mut self) {
@@ -213,6 +233,7 @@ impl Simulation {
         let hosts = (self.relays.hosts.iter()).filter(|(_, host)| host.zone == zone);
         let ids = Vec::from_iter(hosts.map(|(&id, _)| id));
         if ids.len() > 1 {
+            self.relays.faults.has_lost_zone = true;
             *self
                 .summary
                 .fault_counts
@@ -228,6 +249,7 @@ impl Simulation {
 
     pub fn kill_relay(&mut self, id: RelayId, duration_ms: u64) {
         self.get_relay_host(id).process = None;
+        self.relays.witnesses.record_stop(id, self.now_ms);
         self.schedule_relay_step(id, duration_ms, move |simulation| {
             simulation.start_relay(id)
         });
@@ -273,18 +295,31 @@ impl Simulation {
 
     pub fn erase_relay_disk(&mut self, id: RelayId, duration_ms: u64) {
         let disk = MemoryDisk::new(self.rng.random());
+        (self.relays.witnesses).record_disk_loss(id, 0..=self.now_ms, None);
         self.replace_relay_disk(id, (disk, Vec::new()), duration_ms);
     }
 
     /// Copies the disk now, and puts the copy back after `age_ms`.
     pub fn restore_relay_disk(&mut self, id: RelayId, age_ms: u64) {
+        let is_file_copy = self.rng.random();
+        self.restore_relay_copy(id, age_ms, is_file_copy);
+    }
+
+    /// A copy of the files has new inodes, and a snapshot of the volume only a new mount.
+    pub fn restore_relay_copy(&mut self, id: RelayId, age_ms: u64, is_file_copy: bool) {
         let host = &self.relays.hosts[&id];
         let copy = (host.disk.create_deep_copy(), host.documents.clone());
-        match self.rng.random() {
+        match is_file_copy {
             true => copy.0.renew_inodes(),
             false => copy.0.remount(),
         }
+        let report = (!is_file_copy && host.process.is_some()).then(|| {
+            let (process, now) = self.get_relay(id);
+            process.spool.create_report(now)
+        });
+        let lost_ms = self.now_ms..=self.now_ms + age_ms;
         self.schedule_relay_step(id, age_ms, move |simulation| {
+            (simulation.relays.witnesses).record_disk_loss(id, lost_ms, report);
             simulation.replace_relay_disk(id, copy, 100)
         });
     }

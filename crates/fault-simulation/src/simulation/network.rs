@@ -23,6 +23,8 @@ pub(crate) struct Network {
     pub bytes_per_ms: BTreeMap<NodeId, u64>,
     /// The same for single directed links. It overrides `bytes_per_ms`.
     pub link_bytes_per_ms: BTreeMap<(NodeId, NodeId), u64>,
+    /// The bandwidth that all data connections to a node share, if it is limited.
+    pub shared_bytes_per_ms: BTreeMap<NodeId, u64>,
     /// A node that receives these bytes with all bits set, as if its memory were faulty.
     pub corrupted_payload: Option<(NodeId, Bytes)>,
     /// The size of all frames so far.
@@ -85,14 +87,17 @@ impl Simulation {
         if is_blocked || is_degraded && self.rng.random_ratio(1, 10) {
             return;
         }
-        let last_arrival_ms = self
-            .network
-            .last_arrival_ms
-            .entry((source, destination, class))
-            .or_default();
+        let shared_limit = (self.network.shared_bytes_per_ms.get(&destination))
+            .filter(|_| class != TrafficClass::Control);
+        let queue = match shared_limit {
+            Some(_) => (destination, destination, TrafficClass::Bulk),
+            None => (source, destination, class),
+        };
+        let last_arrival_ms = self.network.last_arrival_ms.entry(queue).or_default();
         *last_arrival_ms = (self.now_ms + self.rng.random_range(1..=5)).max(*last_arrival_ms);
         let link_limit = self.network.link_bytes_per_ms.get(&(source, destination));
-        if let Some(bytes_per_ms) = link_limit.or(self.network.bytes_per_ms.get(&destination))
+        if let Some(bytes_per_ms) =
+            (shared_limit.or(link_limit)).or(self.network.bytes_per_ms.get(&destination))
             && class != TrafficClass::Control
         {
             *last_arrival_ms += frame.len() as u64 / bytes_per_ms;

@@ -11,6 +11,7 @@
 use std::marker::PhantomData;
 
 use super::{INTEGER_MODULUS, Multiplier};
+use crate::montgomery::ScheduledStep;
 use crate::vector::{LIMB_UNIT, MultiplyFloat};
 
 /// A carry adds less than 2^22 units to a rounded limb.
@@ -27,6 +28,7 @@ impl<V: MultiplyFloat> Multiplier for FmaMultiplier<V> {
     type FixedFactor = [V; 5];
 
     const IS_PRODUCT_CARRIED: bool = true;
+    const SCHEDULED_LADDER_STEP: Option<ScheduledStep<Self>> = V::SCHEDULED_LADDER_STEP;
 
     #[inline(always)]
     fn from_integers(integers: &[V; 5]) -> [V; 5] {

@@ -8,6 +8,7 @@ pub(crate) struct Factor<M: Multiplier>(Limbs<M>);
 
 /// A product that may not be carried. With `HAS_BIAS`, another product can be subtracted from it.
 #[derive(Clone, Copy)]
+#[repr(transparent)]
 pub(crate) struct Product<M: Multiplier, const HAS_BIAS: bool>(Limbs<M>);
 
 impl<M: Multiplier> Factor<M> {

@@ -22,6 +22,7 @@ pub(crate) use inversion::{Fractions, compute_inverse_square_roots, invert_batch
 #[cfg(test)]
 pub(crate) use {fma::MAX_CARRIED_LIMB as MAX_FLOAT_LIMB, ifma::MAX_TOP_LIMB};
 
+use crate::montgomery::ScheduledStep;
 use crate::vector::{MAX_LANE_COUNT, Vector, Words};
 
 pub(crate) const LIMB_COUNT: usize = 5;
@@ -45,6 +46,7 @@ pub(crate) trait Multiplier: Copy {
 
     /// Whether products, and the results of `add_multiple`, need no carry.
     const IS_PRODUCT_CARRIED: bool;
+    const SCHEDULED_LADDER_STEP: Option<ScheduledStep<Self>> = None;
 
     /// Converts integer limbs below 2^51. The result is carried.
     fn from_integers(integers: &Limbs<Self>) -> Limbs<Self>;

@@ -205,10 +205,9 @@ pub fn decompress_message(message: &[u8; 32]) -> Polynomial {
     for (vector, bytes) in output.iter_mut().zip(message.as_chunks().0) {
         let bits = _mm512_set1_epi32(i32::from_le_bytes(*bytes));
         let bits = _mm512_sllv_epi16(_mm512_permutexvar_epi16(half_indexes, bits), shifts);
-        *vector = _mm512_and_si512(
-            _mm512_srai_epi16::<15>(bits),
-            _mm512_set1_epi16((Q + 1) / 2),
-        );
+        // The compiler would otherwise make the message the mask of a load.
+        let mask = std::hint::black_box(_mm512_srai_epi16::<15>(bits));
+        *vector = _mm512_and_si512(mask, _mm512_set1_epi16((Q + 1) / 2));
     }
     output
 }

@@ -39,7 +39,8 @@ fn oprf_stays_within_its_bounds() {
         let (_, coordinates) =
             encode_doubles(&multiply_points(&decoded, &[1; 32]), ANY_ENCODINGS.len());
         verify_coordinates(&ANY_ENCODINGS, &coordinates);
-        let points = vec![sum_vectors(decoded.points, &[3, 2, 99]); coordinates.len()];
+        let [sum, _] = sum_vectors([decoded.points.clone(), decoded.points], &[3, 2, 99]);
+        let points = vec![sum; coordinates.len()];
         // Weights are public and choose table entries by address, so these contain every digit.
         let weights: [_; ANY_ENCODINGS.len()] = std::array::from_fn(|index| [index as u8; 32]);
         encode_doubles(&[sum_weighted_pairs(&points, &points, &weights)], 2);

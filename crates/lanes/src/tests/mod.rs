@@ -6,6 +6,8 @@ mod constant_time;
 mod defects;
 mod differential;
 mod interval;
+#[cfg(target_arch = "x86_64")]
+mod scheduled_step;
 #[cfg(all(target_arch = "x86_64", target_os = "linux"))]
 #[allow(unsafe_code)]
 mod tracer;

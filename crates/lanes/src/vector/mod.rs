@@ -8,6 +8,9 @@
 #[allow(unsafe_code)]
 pub(crate) mod x86;
 
+use crate::field::FmaMultiplier;
+use crate::montgomery::ScheduledStep;
+
 /// Lanes of the widest vector.
 pub(crate) const MAX_LANE_COUNT: usize = 8;
 
@@ -57,6 +60,8 @@ pub(crate) const LIMB_UNIT: f64 = 1.0 / (1_u64 << 51) as f64;
 /// Operations on lanes that hold double-precision floats. Every result must be exact, unless it is
 /// stated to be rounded.
 pub(crate) trait MultiplyFloat: Vector {
+    const SCHEDULED_LADDER_STEP: Option<ScheduledStep<FmaMultiplier<Self>>> = None;
+
     fn add_float(self, other: Self) -> Self;
     fn subtract_float(self, other: Self) -> Self;
     /// Returns `self + left * right`, which is rounded once.

@@ -4,11 +4,12 @@
 //! detecting the processor's features. That makes every intrinsic below safe to execute.
 
 use std::arch::x86_64::*;
-use std::mem::transmute;
+use std::mem::{MaybeUninit, transmute};
 
-use super::{Multiply52, MultiplyFloat, Vector, Words};
+use super::{LIMB_UNIT, Multiply52, MultiplyFloat, Vector, Words};
 use crate::backend::Kernel;
 use crate::field::{FmaMultiplier, IfmaMultiplier};
+use crate::montgomery::{LadderPoints, ScheduledStep};
 
 pub(crate) fn has_ifma() -> bool {
     is_x86_feature_detected!("avx512f")
@@ -44,7 +45,7 @@ macro_rules! define_methods {
 /// Makes the compiler align the caller's frame, so that no spill of a `V` crosses a cache line.
 #[inline(always)]
 fn align_frame<V>() {
-    std::hint::black_box(&mut std::mem::MaybeUninit::<V>::uninit());
+    std::hint::black_box(&mut MaybeUninit::<V>::uninit());
 }
 
 #[derive(Clone, Copy)]
@@ -105,6 +106,7 @@ impl Multiply52 for Avx512 {
 }
 
 #[derive(Clone, Copy)]
+#[repr(transparent)]
 struct Avx2(__m256i);
 
 impl Vector for Avx2 {
@@ -157,7 +159,56 @@ impl Avx2 {
     }
 }
 
+/// The constants that `ladder_step_avx2.s` reads.
+pub(crate) static STEP_CONSTANTS: [__m256d; 8] = {
+    const fn splat(value: f64) -> __m256d {
+        // SAFETY: The sizes are equal, and every bit pattern is valid in both types.
+        unsafe { transmute::<[f64; 4], __m256d>([value; 4]) }
+    }
+    [
+        splat(3.0 + 1.0 / 1024.0),
+        splat(3.25 + 1.0 / 1024.0),
+        splat(1.0 / LIMB_UNIT),
+        splat(LIMB_UNIT),
+        splat(19.0 * LIMB_UNIT),
+        splat(19.0),
+        splat(-19.0),
+        splat(121_665.0),
+    ]
+};
+/// The vectors that `ladder_step_avx2.s` may spill.
+pub(crate) const STEP_SPILL_COUNT: usize = 96;
+
+/// The compiler's order of this step keeps the processor's scheduler full of waiting instructions.
+/// `experiments/schedule_ladder.rs` found this one (`journal/ladder-schedule.md`).
+#[inline(always)]
+fn run_scheduled_step(
+    points: &mut LadderPoints<FmaMultiplier<Avx2>>,
+    x_1: &[Avx2; 5],
+    swap: &Avx2,
+) {
+    let mut spills = MaybeUninit::<[Avx2; STEP_SPILL_COUNT]>::uninit();
+    // SAFETY: The processor has the features (see the module). `tests::scheduled_step` proves that the
+    // code reads only the initialized part of these five objects, writes only to `points` and
+    // `spills`, and changes no register but the vectors.
+    unsafe {
+        std::arch::asm!(
+            include_str!("ladder_step_avx2.s"),
+            in("rdi") points,
+            in("rsi") x_1,
+            in("rdx") swap,
+            in("rcx") &STEP_CONSTANTS,
+            in("rax") spills.as_mut_ptr(),
+            clobber_abi("sysv64"),
+            options(nostack, preserves_flags),
+        );
+    }
+}
+
 impl MultiplyFloat for Avx2 {
+    const SCHEDULED_LADDER_STEP: Option<ScheduledStep<FmaMultiplier<Self>>> =
+        Some(run_scheduled_step);
+
     define_methods! {
         fn add_float(self, other: Self) {
             _mm256_castpd_si256(_mm256_add_pd(self.to_floats(), other.to_floats()))

@@ -18,9 +18,11 @@ import { renderValue } from "./value.js";
  * @param {Set<string>} newValues
  */
 export function updateValueTable(view, page, trendValues, newValues) {
-  const summedNames = view.metric.attributes
-    .slice(view.route.prefix.length, view.attributeIndex)
-    .map(({ name }) => name)
+  const ownNames = view.metric.attributes.map(({ name }) => name);
+  const names = page.order?.attributes ?? ownNames;
+  const summedNames = names
+    .slice(0, names.indexOf(page.attribute))
+    .filter((name) => ownNames.indexOf(name) >= view.route.prefix.length)
     .filter(
       (name) => view.route.filter.filter((text) => splitFilter(text).name === name).length !== 1,
     );
@@ -111,10 +113,11 @@ export function updateValueTable(view, page, trendValues, newValues) {
  * @param {ValuesPage} page
  */
 function listDefinitions({ metric, route }, page) {
-  const { revealed, sealed, constancy } = page;
+  const { revealed, sealed, constancy, order } = page;
   const parent = page.matching ? null : page.parent;
   const hiddenNote =
-    page.has_hidden_rows && "An administrator has hidden rows. They count as sealed.";
+    page.has_hidden_rows &&
+    "An administrator has hidden rows, which may be among these. They count as sealed.";
   if (isPrivate(metric)) {
     return [
       "Sampled counts a 10.5% sample. The estimate and the trend are for all clients, ± one standard error.",
@@ -129,6 +132,9 @@ function listDefinitions({ metric, route }, page) {
   const totalReports = parent?.reports ?? page.metric_reports?.accepted;
   const base = totalReports === undefined ? "reports" : formatQuantity(totalReports, "report");
   const sentences = [
+    order && `The values are from the order ${order.attributes.join(", ")}.`,
+    !!order?.missing_reports &&
+      `It lacks ${formatQuantity(order.missing_reports, "report")} of this metric. They count as sealed, and the metric ${order.metric} leaves them out.`,
     parent &&
       rowClientCount > parent.clients &&
       `The rows sum to ${formatInteger(rowClientCount)} clients, more than the ${formatInteger(parent.clients)} above, because a client that changed its answer counts in each of its rows.`,

@@ -4,7 +4,7 @@
 //! not closed answers only requests that arrived before its scan started, requests that continue
 //! from its cursor, and requests that explicitly accept older counts.
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -14,10 +14,11 @@ use parking_lot::Mutex;
 use tokio::sync::Mutex as AsyncMutex;
 
 use super::row_sum::DepthSet;
+use super::snapshot::ScanRequest;
 use super::{Selection, Snapshot, SnapshotVersion};
 use crate::documents::EpochSummary;
 use crate::error::QueryError;
-use crate::scan::ScanPool;
+use crate::scan::{HiddenPatterns, ScanPool};
 use crate::source::MetricSource;
 
 const MAX_SNAPSHOT_COUNT: usize = 1024;
@@ -26,14 +27,14 @@ const PROVISIONAL_SNAPSHOT_LIFETIME: Duration = Duration::from_secs(600);
 pub struct RankingCache {
     capacity_bytes: usize,
     /// Least recently used first.
-    snapshots: Mutex<VecDeque<Arc<Snapshot>>>,
+    snapshots: Mutex<VecDeque<(CacheKey, Arc<Snapshot>)>>,
     /// Lets concurrent requests for one key share a scan.
     scan_locks: Mutex<HashMap<CacheKey, Weak<AsyncMutex<()>>>>,
     pub scan_pool: ScanPool,
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
-pub(super) struct CacheKey {
+struct CacheKey {
     epoch: Epoch,
     generation: u32,
     /// It can become true after the close.
@@ -42,10 +43,11 @@ pub(super) struct CacheKey {
     restored_shard_count: Option<u16>,
     lost_shard_count: u16,
     metric_index: u32,
-    pub selection: Selection,
+    selection: Selection,
     /// An operator can change both at any time.
-    pub constants: DepthSet,
-    hidden_rows: BTreeSet<Vec<String>>,
+    constants: DepthSet,
+    /// Those of each attribute order.
+    hidden_rows: Arc<[HiddenPatterns]>,
 }
 
 /// Which older snapshots a request accepts.
@@ -72,6 +74,17 @@ impl RankingCache {
         selection: &Selection,
         freshness: Freshness,
     ) -> Result<Arc<Snapshot>, QueryError> {
+        let snapshots = self.get_snapshots(source, vec![selection.clone()], freshness);
+        Ok(snapshots.await?.remove(0))
+    }
+
+    /// Returns a snapshot of each of `selections`. Those that differ in one filter's value share a scan.
+    pub async fn get_snapshots(
+        self: &Arc<Self>,
+        source: &MetricSource,
+        selections: Vec<Selection>,
+        freshness: Freshness,
+    ) -> Result<Vec<Arc<Snapshot>>, QueryError> {
         let request_time = Instant::now();
         let EpochSummary {
             epoch,
@@ -79,7 +92,16 @@ impl RankingCache {
             is_incomplete,
             ..
         } = source.epoch.summary;
-        let key = CacheKey {
+        let constants = source.list_constant_depths().collect();
+        let orders = source
+            .list_orders()
+            .into_iter()
+            .map(|(order, _)| order.metric_index);
+        let hidden_rows = Arc::from_iter(
+            (orders.chain([source.metric_index]))
+                .map(|index| HiddenPatterns::collect(&source.epoch, index)),
+        );
+        let keys = Vec::from_iter(selections.iter().map(|selection| CacheKey {
             epoch,
             generation: source.epoch.generation,
             is_incomplete,
@@ -87,37 +109,50 @@ impl RankingCache {
             lost_shard_count: source.epoch.lost_shard_count,
             metric_index: source.metric_index,
             selection: selection.clone(),
-            constants: source.list_constant_depths().collect(),
-            hidden_rows: source.get_record().hidden_rows.clone(),
-        };
+            constants,
+            hidden_rows: hidden_rows.clone(),
+        }));
         let has_version = |snapshot: &Snapshot| Some(snapshot.version()) == freshness.version;
         let is_fresh = |snapshot: &Snapshot| {
             let is_recent = snapshot.scan_start + freshness.max_age > request_time;
             snapshot.is_final() || (is_recent && state != EpochState::Closed)
         };
-        let cached = self.find_snapshot(&key, has_version);
-        if let Some(snapshot) = cached.or_else(|| self.find_snapshot(&key, is_fresh)) {
-            return Ok(snapshot);
+        let find_all = |is_acceptable: &dyn Fn(&Snapshot) -> bool| -> Option<Vec<_>> {
+            (keys
+                .iter()
+                .map(|key| self.find_snapshot(key, is_acceptable)))
+            .collect()
+        };
+        if let Some(snapshots) = find_all(&has_version).or_else(|| find_all(&is_fresh)) {
+            return Ok(snapshots);
         }
-        let scan_guard = self.get_scan_lock(&key).lock_owned().await;
-        if let Some(snapshot) = self.find_snapshot(&key, is_fresh) {
-            return Ok(snapshot);
+        let scan_guard = self.get_scan_lock(&keys[0]).lock_owned().await;
+        if let Some(snapshots) = find_all(&is_fresh) {
+            return Ok(snapshots);
         }
         let (cache, source) = (self.clone(), source.clone());
         let scan = move || {
             let _scan_guard = scan_guard;
-            let snapshot = Arc::new(Snapshot::build(&source, key, cache.capacity_bytes)?);
-            cache.insert_snapshot(snapshot.clone());
-            Ok(snapshot)
+            let snapshots = Snapshot::build(ScanRequest {
+                source: &source,
+                selections: &selections,
+                constants,
+                max_bytes: cache.capacity_bytes,
+            })?;
+            let snapshots = Vec::from_iter(snapshots.into_iter().map(Arc::new));
+            for (key, snapshot) in keys.into_iter().zip(&snapshots) {
+                cache.insert_snapshot(key, snapshot.clone());
+            }
+            Ok(snapshots)
         };
         self.scan_pool.spawn_scan(scan).await?.await?
     }
 
     /// Removes the snapshots of expired epochs, and old provisional ones.
     pub fn remove_expired_snapshots(&self, view: &ClusterView) {
-        self.snapshots.lock().retain(|snapshot| {
+        self.snapshots.lock().retain(|(key, snapshot)| {
             let is_recent = snapshot.scan_start.elapsed() < PROVISIONAL_SNAPSHOT_LIFETIME;
-            view.epochs.contains_key(&snapshot.key.epoch) && (snapshot.is_final() || is_recent)
+            view.epochs.contains_key(&key.epoch) && (snapshot.is_final() || is_recent)
         });
     }
 
@@ -129,24 +164,23 @@ impl RankingCache {
     ) -> Option<Arc<Snapshot>> {
         let mut snapshots = self.snapshots.lock();
         let index = (0..snapshots.len())
-            .filter(|&index| snapshots[index].key == *key && is_acceptable(&snapshots[index]))
-            .max_by_key(|&index| snapshots[index].scan_start)?;
-        let snapshot = snapshots.remove(index)?;
-        snapshots.push_back(snapshot.clone());
+            .filter(|&index| snapshots[index].0 == *key && is_acceptable(&snapshots[index].1))
+            .max_by_key(|&index| snapshots[index].1.scan_start)?;
+        let (key, snapshot) = snapshots.remove(index)?;
+        snapshots.push_back((key, snapshot.clone()));
         Some(snapshot)
     }
 
-    fn insert_snapshot(&self, snapshot: Arc<Snapshot>) {
+    fn insert_snapshot(&self, key: CacheKey, snapshot: Arc<Snapshot>) {
         let mut snapshots = self.snapshots.lock();
-        snapshots
-            .retain(|other| other.key != snapshot.key || other.version() != snapshot.version());
-        snapshots.push_back(snapshot);
+        snapshots.retain(|other| other.0 != key || other.1.version() != snapshot.version());
+        snapshots.push_back((key, snapshot));
         let mut size_bytes: usize = snapshots
             .iter()
-            .map(|other| other.ranking.size_bytes())
+            .map(|(_, other)| other.ranking.size_bytes())
             .sum();
         while (size_bytes > self.capacity_bytes || snapshots.len() > MAX_SNAPSHOT_COUNT)
-            && let Some(evicted) = snapshots.pop_front()
+            && let Some((_, evicted)) = snapshots.pop_front()
         {
             size_bytes -= evicted.ranking.size_bytes();
         }

@@ -4,8 +4,10 @@
 //! order and never sorted, because selecting one page takes a single pass over their counts.
 
 mod block;
+mod builder;
 mod cache;
 mod cursor;
+mod group;
 mod population;
 mod return_rate;
 mod row_sum;
@@ -14,9 +16,7 @@ mod selection;
 mod snapshot;
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
 
-use asterism_shard::row_key;
 pub use cache::{Freshness, RankingCache};
 pub use cursor::{Cursor, SnapshotVersion};
 pub use return_rate::read_return_rate;
@@ -26,14 +26,9 @@ pub use selection::Selection;
 pub use snapshot::Snapshot;
 
 use self::block::{BLOCK_VALUE_COUNT, Block};
-use self::row_sum::{DepthSet, Grouper, RowAccumulator};
 use crate::documents::Counts;
 use crate::error::QueryError;
-use crate::scan::{decode_value, scan_rows};
-use crate::source::MetricSource;
-
-/// The approximate memory of one entry of a breakdown's hash map, without its value.
-const MAP_ENTRY_BYTES: usize = 128;
+use crate::scan::decode_value;
 
 #[derive(Default)]
 pub struct Ranking {
@@ -62,59 +57,6 @@ pub struct Page {
 }
 
 impl Ranking {
-    /// Scans the selection.
-    fn build(
-        source: &MetricSource,
-        selection: &Selection,
-        constants: DepthSet,
-        max_bytes: usize,
-    ) -> Result<Self, QueryError> {
-        let row_depth = selection.get_row_depth();
-        let keys =
-            row_key::build_descendant_range(source.metric_index, row_depth, &selection.prefix);
-        let mut ranking = Self::default();
-        let mut sums: HashMap<Box<[u8]>, RowAccumulator> = HashMap::new();
-        let (mut sum_bytes, mut total) = (0, RowAccumulator::default());
-        let mut total_grouper = Grouper::new(selection, row_depth, constants);
-        let mut grouper = Grouper::new(selection, row_depth, constants.add_depth(selection.depth));
-        scan_rows(&source.epoch, keys, |key, counts| {
-            if selection.find_mismatch(&key.values).is_some() {
-                return Ok(());
-            }
-            total.add_row(total_grouper.assign_groups(&key.values), counts);
-            let value = key
-                .values
-                .clone()
-                .nth(selection.depth - 1)
-                .unwrap_or_default();
-            if selection.selects_children() {
-                ranking.push_value(value, counts);
-            } else if let Some(sum) = sums.get_mut(value) {
-                sum.add_row(grouper.assign_groups(&key.values), counts);
-            } else {
-                let sum = sums.entry(value.into()).or_default();
-                sum.add_row(grouper.assign_groups(&key.values), counts);
-                sum_bytes += MAP_ENTRY_BYTES + value.len();
-            }
-            if ranking.size_bytes() + sum_bytes > max_bytes {
-                return Err(QueryError::RankingTooLarge(max_bytes >> 20));
-            }
-            Ok(())
-        })?;
-        let mut sums = Vec::from_iter(sums.into_iter().map(|(value, rows)| (value, rows.sum)));
-        sums.sort_unstable_by(|(left, _), (right, _)| {
-            (left.len(), left).cmp(&(right.len(), right))
-        });
-        ranking.min_clients = Vec::from_iter(sums.iter().map(|(_, sum)| sum.min_clients));
-        for (value, sum) in sums {
-            ranking.push_value(&value, sum.counts);
-        }
-        ranking.total = total.sum;
-        ranking.total.min_clients =
-            (ranking.min_clients.iter().copied()).fold(total.sum.min_clients, u64::max);
-        Ok(ranking)
-    }
-
     pub fn value_count(&self) -> usize {
         self.value_count
     }

@@ -3,13 +3,14 @@
 //! A sealed report may match the filters, unless its revealed part rules that out. So the matching
 //! reports are at least those of the matching rows, and at most the prefix's minus the excluded ones.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use asterism_cluster_api::EpochState;
-use asterism_shard::row_key;
+use asterism_shard::row_key::{self, RowValues};
 
+use super::RowSum;
+use super::group::SelectionGroup;
 use super::row_sum::{DepthSet, Grouper, RowAccumulator};
-use super::{RowSum, Selection};
 use crate::error::QueryError;
 use crate::scan::{RowMerger, scan_rows};
 use crate::source::MetricSource;
@@ -25,25 +26,27 @@ pub struct Population {
 }
 
 impl Population {
-    /// Returns `None` if the prefix's row or the ranking already has all that is known. In an open
-    /// epoch, the prefix's total must be read afterwards, so that it includes the excluded reports.
+    /// Returns one for each selection of `group`, or none if the prefix's row or the ranking already has
+    /// all that is known. In an open epoch, the prefix's total must be read afterwards, so that it
+    /// includes the excluded reports.
     pub fn scan(
         source: &MetricSource,
-        selection: &Selection,
+        group: &SelectionGroup<'_>,
         constants: DepthSet,
-    ) -> Result<Option<Self>, QueryError> {
+    ) -> Result<Vec<Self>, QueryError> {
+        let selection = &group.selections[0];
         let mut depths = Vec::from_iter(selection.filters.keys().copied());
         if depths.is_empty() && selection.prefix.is_empty() && selection.depth > 1 {
             depths.push(1);
         }
         if depths.is_empty() || source.is_private() {
-            return Ok(None);
+            return Ok(Vec::new());
         }
-        let mut population = Self::default();
+        let mut populations = Vec::from_iter(group.selections.iter().map(|_| Self::default()));
         for depth in depths {
-            population.scan_depth(source, selection, depth, constants)?;
+            Self::scan_depth(&mut populations, source, group, depth, constants)?;
         }
-        Ok(Some(population))
+        Ok(populations)
     }
 
     /// Returns the bounds of the matching reports, given those of the reports with the prefix.
@@ -54,12 +57,13 @@ impl Population {
     }
 
     fn scan_depth(
-        &mut self,
+        populations: &mut [Self],
         source: &MetricSource,
-        selection: &Selection,
+        group: &SelectionGroup<'_>,
         depth: usize,
         constants: DepthSet,
     ) -> Result<(), QueryError> {
+        let selection = &group.selections[0];
         let build_keys =
             |depth| row_key::build_descendant_range(source.metric_index, depth, &selection.prefix);
         // After the close a published row is complete. So if each permitted value is published under
@@ -70,55 +74,93 @@ impl Population {
         let mut parents = (final_value_count.is_some() && depth > 1)
             .then(|| RowMerger::open(&source.epoch, &parent_keys, &parent_keys.start))
             .transpose()?;
-        let mut finish_siblings = |siblings: Siblings| {
-            if Some(siblings.matching_count) != final_value_count {
-                self.excluded_reports += siblings.other_reports;
-            } else if let Some(parents) = &mut parents {
-                let parent =
-                    parents.seek_row(&row_key::build_key(source.metric_index, &siblings.parent))?;
-                let parent_reports = parent.map_or(0, |counts| counts.reports);
-                self.excluded_reports += parent_reports.saturating_sub(siblings.matching_reports);
-            } else {
-                self.root_reports = Some(siblings.matching_reports);
+        let mut finish_siblings = |siblings: &mut Siblings| {
+            let is_final = |matches: &Matches| Some(matches.row_count) == final_value_count;
+            let matches = &mut siblings.matches[siblings.indexes.clone()];
+            let parent_reports = match parents.as_mut().filter(|_| matches.iter().any(is_final)) {
+                Some(parents) => {
+                    let key = row_key::build_key(source.metric_index, &siblings.parent);
+                    Some(parents.seek_row(&key)?.map_or(0, |counts| counts.reports))
+                }
+                None => None,
+            };
+            for (population, matches) in populations[siblings.indexes.clone()]
+                .iter_mut()
+                .zip(matches)
+            {
+                let matches = std::mem::take(matches);
+                match (is_final(&matches), parent_reports) {
+                    (false, _) => population.excluded_reports += siblings.reports - matches.reports,
+                    (true, Some(reports)) => {
+                        population.excluded_reports += reports.saturating_sub(matches.reports)
+                    }
+                    (true, None) => population.root_reports = Some(matches.reports),
+                }
             }
+            siblings.reports = 0;
             Ok::<_, QueryError>(())
         };
-        let mut grouper = Grouper::new(selection, depth, constants);
-        let (mut matching, mut current) = (RowAccumulator::default(), None::<Siblings>);
+        let create_sum = |own| {
+            (
+                Grouper::new(own, depth, constants),
+                RowAccumulator::default(),
+            )
+        };
+        let mut sums = Vec::from_iter(group.selections.iter().map(create_sum));
+        let mut siblings = Siblings {
+            parent: vec![Vec::new(); depth - 1],
+            indexes: 0..0,
+            reports: 0,
+            matches: vec![Matches::default(); sums.len()],
+        };
+        // The selections that a row's values up to `depth` have not told apart or ruled out.
+        let selection_count = sums.len();
+        let find_indexes = |values: &RowValues<'_>, depth: usize| match group.depth {
+            Some(own) if own <= depth => group.find_index(values).map_or(0..0, |own| own..own + 1),
+            _ => 0..selection_count,
+        };
         scan_rows(&source.epoch, build_keys(depth), |key, counts| {
-            let mismatch = selection.find_mismatch(&key.values);
-            if mismatch.is_some_and(|mismatch| mismatch < depth) {
+            let mismatch = group.common.find_mismatch(&key.values);
+            let parent_indexes = find_indexes(&key.values, depth - 1);
+            if mismatch.is_some_and(|mismatch| mismatch < depth) || parent_indexes.is_empty() {
                 return Ok(());
             }
-            let parent = key.values.clone().take(depth - 1);
-            if let Some(siblings) = current.take_if(|siblings| !parent.clone().eq(&siblings.parent))
-            {
-                finish_siblings(siblings)?;
+            if !key.values.clone().take(depth - 1).eq(&siblings.parent) {
+                finish_siblings(&mut siblings)?;
+                let parent = siblings.parent.iter_mut().zip(key.values.clone());
+                parent.for_each(|(own, value)| value.clone_into(own));
             }
-            let siblings = current.get_or_insert_with(|| Siblings {
-                parent: parent.map(Vec::from).collect(),
-                ..Siblings::default()
-            });
-            if mismatch.is_some() {
-                siblings.other_reports += counts.reports;
-            } else {
-                siblings.matching_count += 1;
-                siblings.matching_reports += counts.reports;
+            siblings.indexes = parent_indexes;
+            siblings.reports += counts.reports;
+            for index in find_indexes(&key.values, depth).filter(|_| mismatch.is_none()) {
+                siblings.matches[index].row_count += 1;
+                siblings.matches[index].reports += counts.reports;
+                let (grouper, matching) = &mut sums[index];
                 matching.add_row(grouper.assign_groups(&key.values), counts);
             }
             Ok(())
         })?;
-        current.map(finish_siblings).transpose()?;
-        self.matching = matching.sum;
+        finish_siblings(&mut siblings)?;
+        for (population, (_, matching)) in populations.iter_mut().zip(sums) {
+            population.matching = matching.sum;
+        }
         Ok(())
     }
 }
 
 /// The children of a row that matches the earlier filters.
-#[derive(Default)]
 struct Siblings {
     parent: Vec<Vec<u8>>,
-    matching_count: usize,
-    matching_reports: u64,
-    other_reports: u64,
+    /// The selections whose earlier filters it matches.
+    indexes: Range<usize>,
+    reports: u64,
+    /// For each selection.
+    matches: Vec<Matches>,
+}
+
+/// The siblings that match a selection.
+#[derive(Clone, Copy, Default)]
+struct Matches {
+    row_count: usize,
+    reports: u64,
 }

@@ -41,6 +41,34 @@ impl Selection {
         selection
     }
 
+    /// Returns the same selection in an order whose attributes have `attribute_indexes` in this one, or
+    /// `None` if that order lacks a selected attribute.
+    pub fn reorder(&self, attribute_indexes: &[usize]) -> Option<Self> {
+        let convert_depth = |depth: usize| {
+            let index = (attribute_indexes.iter()).position(|index| index + 1 == depth)?;
+            Some(index + 1)
+        };
+        self.convert_depths(|depth, _| convert_depth(depth))
+    }
+
+    /// Returns the selection in another metric. `convert_depth` gets each used depth with its permitted
+    /// values, which are empty for the listed attribute, and returns that attribute's depth there.
+    pub fn convert_depths(
+        &self,
+        convert_depth: impl Fn(usize, &BTreeSet<String>) -> Option<usize>,
+    ) -> Option<Self> {
+        let prefix_filters = (1..).zip(self.prefix.iter().map(|value| [value.clone()].into()));
+        let filters = (prefix_filters.chain(self.filters.clone()))
+            .map(|(depth, values)| Some((convert_depth(depth, &values)?, values)));
+        let mut converted = Self {
+            prefix: Vec::new(),
+            depth: convert_depth(self.depth, &BTreeSet::new())?,
+            filters: filters.collect::<Option<_>>()?,
+        };
+        converted.extend_prefix();
+        Some(converted)
+    }
+
     /// Moves the filters that continue the prefix into it, because a prefix has a row with exact counts.
     pub fn extend_prefix(&mut self) {
         while self.prefix.len() + 1 < self.depth

@@ -68,16 +68,15 @@ pub async fn get_comparison(
             "the epoch is incomplete, so either group may lack any number of reports",
         ));
     }
-    let read_group = async |value: &str| {
-        let selection = selection.add_filter(group_depth, value);
-        let snapshot = services
-            .rankings
-            .get_snapshot(&source, &selection, freshness)
-            .await?;
-        Group::new(snapshot, &scope, &by.name, value)
-    };
-    let groups = tokio::try_join!(read_group(&baseline), read_group(&treatment))?;
-    let groups = [groups.0, groups.1];
+    let selections = [&baseline, &treatment].map(|value| selection.add_filter(group_depth, value));
+    let snapshots = (services
+        .rankings
+        .get_snapshots(&source, selections.into(), freshness))
+    .await?;
+    let groups = [
+        Group::new(snapshots[0].clone(), &scope, &by.name, &baseline)?,
+        Group::new(snapshots[1].clone(), &scope, &by.name, &treatment)?,
+    ];
     if values.is_empty() && !attribute.is_numeric() {
         let snapshots = groups.each_ref().map(|group| group.snapshot.clone());
         let task = tokio::task::spawn_blocking(move || list_common_values(&snapshots));

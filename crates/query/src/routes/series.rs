@@ -7,7 +7,6 @@ use std::sync::atomic::AtomicU64;
 
 use asterism_http::{Problem, Response, build_metrics_response, register_metric};
 use axum::extract::State;
-use futures::{StreamExt, stream};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
@@ -27,9 +26,7 @@ use crate::source::MetricSource;
 const DEFAULT_VALUE_COUNT: usize = 10;
 const MAX_VALUE_COUNT: usize = 100;
 const DEFAULT_GROUP_COUNT: usize = 5;
-/// Each group is a scan.
 const MAX_GROUP_COUNT: usize = 20;
-const CONCURRENT_SCAN_COUNT: usize = 4;
 
 type Labels = Vec<(&'static str, String)>;
 
@@ -63,13 +60,6 @@ pub async fn get_series(
     validate_prefix(&services, &source, &scope, &selection.prefix).await?;
     let attribute = &source.metric().attributes()[selection.depth - 1];
     (values.iter()).try_for_each(|value| validate_value("value", attribute, value))?;
-    let read_snapshot = async |selection: Selection| {
-        services
-            .rankings
-            .get_snapshot(&source, &selection, freshness)
-            .await
-    };
-
     let labels = vec![
         ("metric", source.metric().name().to_owned()),
         ("attribute", attribute.name.clone()),
@@ -77,11 +67,11 @@ pub async fn get_series(
     let mut groups = vec![(labels.clone(), selection.clone())];
     if let Some(depth) = group_depth {
         let by = &source.metric().attributes()[depth - 1].name;
-        let snapshot = read_snapshot(Selection {
+        let listing = Selection {
             depth,
             ..selection.clone()
-        })
-        .await?;
+        };
+        let snapshot = (services.rankings.get_snapshot(&source, &listing, freshness)).await?;
         groups = Vec::from_iter(
             list_top_values(snapshot, group_limit)
                 .await?
@@ -104,12 +94,11 @@ pub async fn get_series(
     }
     series.set_gauge(EPOCH, labels, summary.epoch.number().into());
     let (group_labels, selections): (Vec<_>, Vec<_>) = groups.into_iter().unzip();
-    let reads = Vec::from_iter(selections.into_iter().map(&read_snapshot));
-    let mut snapshots = stream::iter(reads)
-        .buffered(CONCURRENT_SCAN_COUNT)
-        .zip(stream::iter(group_labels));
-    while let Some((snapshot, labels)) = snapshots.next().await {
-        let snapshot = snapshot?;
+    let snapshots = (services
+        .rankings
+        .get_snapshots(&source, selections, freshness))
+    .await?;
+    for (snapshot, labels) in snapshots.into_iter().zip(group_labels) {
         let values = match values.is_empty() {
             true => list_top_values(snapshot.clone(), limit).await?,
             false => values.clone(),

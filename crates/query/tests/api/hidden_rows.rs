@@ -59,6 +59,50 @@ async fn hidden_row_and_its_descendants_are_on_no_route() {
 }
 
 #[tokio::test]
+async fn right_guess_of_a_hidden_row_gets_the_same_response_as_a_wrong_one() {
+    let fixture = Fixture::start().await;
+    let groups = [
+        (60, ["a", "secret", "1"]),
+        (90, ["a", "de", "1"]),
+        (70, ["secret", "de", "1"]),
+    ];
+    publish_groups(&fixture, EPOCH, &groups);
+    let rows = [&["a", "secret"][..], &["secret"], &["secret", "de"]];
+    for hidden_rows in [&rows[..1], &rows[1..2], &rows[..]] {
+        update_record(&fixture, |record| {
+            let convert_row = |row: &&[&str]| row.iter().map(|&value| value.into()).collect();
+            record.hidden_rows = hidden_rows.iter().map(convert_row).collect();
+        });
+        let routes: &[_] = match hidden_rows[0].len() {
+            1 => &[
+                "values?prefix=@",
+                "values?prefix=@&prefix=de",
+                "trend?value=@",
+                "series?prefix=@",
+            ],
+            _ => &[
+                "values?prefix=a&prefix=@",
+                "values?filter=locale=@",
+                "trend?prefix=a&prefix=@&value=1",
+                "export?prefix=a&prefix=@&labels=true",
+                "series?attribute=count&filter=locale=@",
+            ],
+        };
+        for route in routes {
+            let read_response = async |guess| {
+                let path = format!("{METRIC_PATH}/{}", route.replace('@', guess));
+                fixture.get_text(&path).await.replace(guess, "@")
+            };
+            assert_eq!(
+                read_response("secret").await,
+                read_response("wrong").await,
+                "{route}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
 async fn only_an_administrator_changes_or_lists_hidden_rows() {
     let fixture = Fixture::start().await;
     update_record(&fixture, |record| {

@@ -10,6 +10,7 @@ mod fixture;
 mod hidden_rows;
 mod memory_cluster;
 mod openapi;
+mod orders;
 mod plaintext;
 mod s3;
 mod scopes;

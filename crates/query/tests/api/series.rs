@@ -1,5 +1,8 @@
 //! Published rows as Prometheus series.
 
+use asterism_cluster_api::EpochState;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use serde_json::Value;
 
 use crate::fixture::*;
@@ -15,6 +18,57 @@ async fn list_samples(fixture: &Fixture, query: &str) -> Vec<String> {
         .lines()
         .filter_map(|line| line.strip_prefix("asterism_result_"));
     Vec::from_iter(lines.map(|line| line.replace(r#"metric="usage","#, "")))
+}
+
+/// A breakdown scans one selection, and a series all of its groups at once.
+#[tokio::test]
+async fn groups_of_a_shared_scan_equal_separate_breakdowns() {
+    let mut generator = StdRng::seed_from_u64(1);
+    let mut draw_value = || ((5.0 * generator.random::<f64>().powi(2)) as u8).to_string();
+    let reports =
+        Vec::from_iter((0..9000).map(|index| (index % 5000, [(); 3].map(|()| draw_value()))));
+    let names = ["age", "locale", "count"];
+    for state in [EpochState::Open, EpochState::Closed] {
+        let (fixture, reference) = (Fixture::start().await, Fixture::start().await);
+        for own in [&fixture, &reference] {
+            own.cluster.set_epoch_state(EPOCH, state);
+            publish_reports(own, EPOCH, &reports);
+        }
+        for (listed, by, has_filter) in (0..18).map(|code| (code % 3, code / 3 % 3, code >= 9)) {
+            if listed == by {
+                continue;
+            }
+            let (name, other_name) = (names[listed], names[3 - listed - by]);
+            let mut query = format!("attribute={name}");
+            if has_filter {
+                query += &format!("&filter={other_name}=0&filter={other_name}=1");
+            }
+            let by = names[by];
+            let samples = list_samples(&fixture, &format!("{query}&by={by}&value=0")).await;
+            for group in 0..4 {
+                let route = format!("breakdown?{query}&filter={by}={group}");
+                let row = &get_document(&reference, &route).await["values"][0];
+                for bound in ["min", "max"] {
+                    let clients = row["distinct_clients"][bound]
+                        .as_f64()
+                        .or(row["clients"].as_f64());
+                    for (series, expected) in [
+                        ("clients", clients),
+                        ("share_ratio", row["share"][bound].as_f64()),
+                    ] {
+                        let start = format!(
+                            r#"{series}{{attribute="{name}",by="{by}",group="{group}",value="0",bound="{bound}"}} "#
+                        );
+                        let text = samples
+                            .iter()
+                            .find_map(|sample| sample.strip_prefix(&start));
+                        let difference = text.unwrap().parse::<f64>().unwrap() - expected.unwrap();
+                        assert!(difference.abs() < 1e-12, "{route}: {start} {text:?} {row}");
+                    }
+                }
+            }
+        }
+    }
 }
 
 #[tokio::test]

@@ -3,13 +3,14 @@
 mod distances;
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use asterism_http::upstream::HttpVersion;
 use parking_lot::Mutex;
-use reqwest::{Method, RequestBuilder, Response};
+use reqwest::{Method, Response};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -133,12 +134,10 @@ impl Gateways {
     /// Posts to the next healthy collector, or to any if none is healthy. Moves on after a connection
     /// failure, or once that collector is unhealthy and another is healthy. A request that arrives
     /// twice counts once.
-    pub async fn post_request(
+    pub async fn post_request<F: Future<Output = io::Result<Response>>>(
         &self,
-        version: HttpVersion,
-        path: &str,
-        complete_request: impl Fn(RequestBuilder) -> RequestBuilder,
-    ) -> reqwest::Result<Response> {
+        post_to_url: impl Fn(String) -> F,
+    ) -> io::Result<Response> {
         let request_number = self.request_count.fetch_add(1, Relaxed);
         let mut failures = self.health.failures.subscribe();
         let all_urls = self.get_urls();
@@ -146,14 +145,13 @@ impl Gateways {
         let mut url = (self.take_candidate(&all_urls, &mut untried_urls, request_number))
             .expect("gateway_urls is not empty");
         loop {
-            let request = (self.upstream).build_request(version, Method::POST, url, path);
             let has_better_candidate = |failures: &Failures| {
                 failures.contains_key(url)
                     && (untried_urls.iter()).any(|&other| !failures.contains_key(other))
             };
             let send_request = async {
                 let sent_ms = self.read_time_ms();
-                let result = complete_request(request).send().await;
+                let result = post_to_url(url.clone()).await;
                 let now_ms = self.read_time_ms();
                 let has_failed =
                     !(result.as_ref()).is_ok_and(|response| !response.status().is_server_error());
@@ -166,7 +164,7 @@ impl Gateways {
             let error = tokio::select! {
                 biased;
                 result = send_request => match result {
-                    Err(error) if !error.is_timeout() => Some(error),
+                    Err(error) if error.kind() != io::ErrorKind::TimedOut => Some(error),
                     result => return result,
                 },
                 _ = failures.wait_for(has_better_candidate) => None,

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use asterism_envelope::{BatchQuery, DeliveryResult, ENVELOPES_PATH, VERDICT_HEADER};
-use asterism_http::upstream::HttpVersion;
 use asterism_spool::Environment;
 use bytes::Bytes;
 
@@ -24,8 +23,9 @@ impl Environment for RelayEnvironment {
 
     async fn deliver_envelopes(&self, query: BatchQuery, batch: Bytes) -> Option<DeliveryResult> {
         let path = format!("{ENVELOPES_PATH}?{query}");
-        let result = (self.gateways).post_request(HttpVersion::Http1, &path, |request| {
-            request.body(batch.clone())
+        let (upstream, path, batch) = (&self.gateways.upstream, &path, &batch);
+        let result = (self.gateways).post_request(|url| async move {
+            upstream.post_batch(&url, path, batch.clone()).await
         });
         let failure: Failure = match result.await {
             Ok(response) => match response.headers().get(VERDICT_HEADER) {

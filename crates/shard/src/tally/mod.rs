@@ -183,6 +183,8 @@ impl Tally {
             );
         }
         state.counters.sealed_layers += 1;
+        state.sealed_sizes_bytes[message.group.metric_index as usize] +=
+            message.packed.len() as u64;
         if layer_index == 0 {
             state.counters.sealed += 1;
             state

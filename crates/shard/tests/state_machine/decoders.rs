@@ -278,6 +278,7 @@ fn consume_response(response: ShardResponse) {
         ShardResponse::Secrets(_) | ShardResponse::BarrierProgress { .. } => {}
         ShardResponse::Counters(_)
         | ShardResponse::MetricCounters(_)
+        | ShardResponse::SealedSizes(_)
         | ShardResponse::DeltaProgress(_) => {}
         ShardResponse::Rows(page) => {
             for parts in page.iter().filter_map(|(key, ..)| row_key::split_key(key)) {

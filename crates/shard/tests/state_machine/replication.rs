@@ -252,10 +252,13 @@ impl Simulation {
                 shard.first_results,
                 Some(read_file(&shard.follower.write_results()))
             );
-            assert_eq!(
-                shard.leader.shard.execute_query(&key_feed).unwrap(),
-                shard.follower.shard.execute_query(&key_feed).unwrap()
-            );
+            let sizes = shard.has_sealed_sizes.then_some(&ShardQuery::SealedSizes);
+            for query in [&key_feed].into_iter().chain(sizes) {
+                assert_eq!(
+                    shard.leader.shard.execute_query(query).unwrap(),
+                    shard.follower.shard.execute_query(query).unwrap()
+                );
+            }
         }
     }
 
@@ -304,13 +307,14 @@ struct ReplicatedShard {
     log: Vec<(Bytes, Vec<ChannelBatch>)>,
     checkpoint_index: usize,
     has_metric_counters: bool,
+    has_sealed_sizes: bool,
     /// The leader's result file at the command that made it final.
     first_results: Option<Vec<u8>>,
 }
 
 impl ReplicatedShard {
     fn new(shard: ShardId, shard_count: u16, seed: u64) -> Self {
-        let version = FormatVersion(1 + (seed % 4) as u8);
+        let version = FormatVersion(1 + (seed % 5) as u8);
         let identity = ShardIdentity {
             epoch: EPOCH,
             shard,
@@ -334,6 +338,7 @@ impl ReplicatedShard {
             log: Vec::new(),
             checkpoint_index: 0,
             has_metric_counters: version >= FormatVersion::V2,
+            has_sealed_sizes: version >= FormatVersion::V5,
             first_results: None,
         }
     }

@@ -12,7 +12,7 @@ use asterism_oprf::{ELEMENT_SIZE_BYTES, format_evaluation_path};
 use asterism_protocol::{Epoch, ReportStatus};
 use tokio::time::{Instant, timeout};
 
-use super::addresses::get_source_address;
+use super::addresses::{find_client_region, get_source_address};
 use super::fleet::{Fleet, Route};
 use super::preparation::{Evaluation, ObliviousRequest, Requests, Session};
 use super::service::{Request, RetryPolicy, ServiceClient};
@@ -27,6 +27,7 @@ impl Fleet {
         let period = &self.periods[session.period_index];
         let mut client = SessionClient {
             fleet: self,
+            region: find_client_region(address),
             due_offset: self.get_due_offset(session.position),
             carrier: period.carrier,
             epochs: period.list_epochs(),
@@ -56,6 +57,8 @@ impl Fleet {
 
 struct SessionClient<'a> {
     fleet: &'a Fleet,
+    /// `None` without emulated regions.
+    region: Option<usize>,
     /// When the session was due, from the start of the run.
     due_offset: Duration,
     carrier: Epoch,
@@ -106,7 +109,10 @@ impl SessionClient<'_> {
         (self.relays.send_request(policy, request_upload)).await?;
         let latency = configuration_duration + upload_time.elapsed();
         self.statistics
-            .record_confirmation(self.due_offset, latency);
+            .record_confirmation(self.region, self.due_offset, latency);
+        let mut samples = self.statistics.samples.borrow_mut();
+        samples.configuration.record(configuration_duration, 1);
+        samples.upload.record(latency - configuration_duration, 1);
         Ok(())
     }
 
@@ -155,7 +161,11 @@ impl SessionClient<'_> {
         for report in reports {
             let (start_time, status) = (Instant::now(), ReportStatus::Accepted.code());
             self.send_oblivious_request(relay, report, status).await?;
-            (self.statistics).record_confirmation(self.due_offset, start_time.elapsed());
+            (self.statistics).record_confirmation(
+                self.region,
+                self.due_offset,
+                start_time.elapsed(),
+            );
         }
         Ok(())
     }

@@ -7,6 +7,7 @@
 
 mod addresses;
 mod client;
+mod crossings;
 mod fleet;
 mod geographic_dns;
 mod preparation;
@@ -24,11 +25,13 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use crate::result_reader::ResultReader;
+use crate::reveal_lag::measure_reveal_lags;
 use crate::run::{QUEUE_POLL_INTERVAL, RunEpoch, prepare_run, spawn_thread};
 use crate::verify::Baseline;
 use crate::workload::{REPORTS_PER_SESSION, Workload};
 use crate::{Progress, SimulationOptions, SimulationRun};
 pub use addresses::{REGION_CLIENT_NETWORK, REGION_COUNT, find_client_region};
+use crossings::CrossingSchedule;
 use fleet::{Fleet, Route};
 use preparation::{Preparer, Session};
 use summary::Statistics;
@@ -40,6 +43,9 @@ pub struct PreparedSessions {
     /// The sessions of each thread, in the order of their start.
     queues: Vec<flume::Receiver<Result<Session>>>,
     baselines: Vec<Baseline>,
+    /// Empty without `--reveal-lag`.
+    crossings: CrossingSchedule,
+    probe_reader: ResultReader,
     preparation_duration: Duration,
 }
 
@@ -49,7 +55,12 @@ impl PreparedSessions {
         let start_time = Instant::now();
         let (config, epochs) = prepare_run(cluster, options).await?;
         let operator = ResultReader::new(cluster, options)?;
-        let (baselines, _) = Baseline::read_if_needed(&operator, options, &epochs).await?;
+        let (baselines, is_only_sender) =
+            Baseline::read_if_needed(&operator, options, &epochs).await?;
+        ensure!(
+            !options.has_reveal_probes || is_only_sender || !options.partition.is_whole_fleet(),
+            "--reveal-lag needs an empty epoch, but the epoch has reports"
+        );
         let fleet = Arc::new(Fleet::new(cluster, options, &config, &epochs).await?);
         let capacity = (options.prepared_report_count)
             .div_ceil(REPORTS_PER_SESSION * options.thread_count as u64);
@@ -67,6 +78,13 @@ impl PreparedSessions {
             })?;
             queues.push(queue);
         }
+        let crossings = match options.has_reveal_probes {
+            true => {
+                let fleet = fleet.clone();
+                tokio::task::spawn_blocking(move || CrossingSchedule::compute(&fleet)).await?
+            }
+            false => CrossingSchedule::default(),
+        };
         while !queues
             .iter()
             .all(|queue| queue.is_full() || queue.is_disconnected())
@@ -77,6 +95,8 @@ impl PreparedSessions {
             fleet,
             queues,
             baselines,
+            crossings,
+            probe_reader: ResultReader::for_probes(cluster, options)?,
             preparation_duration: start_time.elapsed(),
         })
     }
@@ -116,12 +136,21 @@ impl PreparedSessions {
                     result.unwrap_or_else(|| Ok(Statistics::default()))
                 })
             });
-        let mut statistics = Statistics::default();
-        for result in results.collect::<Result<Vec<_>>>()? {
-            statistics.merge(result.await.context("a sender thread panicked")??);
-        }
-        let duration = start_time.elapsed();
-        progress.mark_finished();
+        let sessions = async {
+            let mut statistics = Statistics::default();
+            for result in results.collect::<Result<Vec<_>>>()? {
+                statistics.merge(result.await.context("a sender thread panicked")??);
+            }
+            progress.mark_finished();
+            anyhow::Ok((statistics, start_time.elapsed()))
+        };
+        let probes = async {
+            let (sender, crossings) = tokio::sync::mpsc::channel(1);
+            let (schema, timeout) = (fleet.workload.schema, options.stall_timeout());
+            let lags = measure_reveal_lags(&self.probe_reader, schema, crossings, timeout);
+            Ok(tokio::join!(lags, self.crossings.send_crossings(start_time, sender)).0)
+        };
+        let ((mut statistics, duration), reveal_lags) = tokio::try_join!(sessions, probes)?;
         ensure!(
             progress.get_acknowledged_count() == progress.get_total_count(),
             "a generator thread panicked"
@@ -137,6 +166,8 @@ impl PreparedSessions {
         });
         let mut run = SimulationRun::new(options, epochs.collect(), self.baselines);
         run.summary.start_unix_ms = start_unix_time.as_millis() as u64;
+        run.summary.reveal_lag = reveal_lags.histogram.summarize();
+        run.summary.reveal_timeout_count = reveal_lags.timeout_count;
         statistics.fill_summary(&mut run.summary, fleet, duration, self.preparation_duration);
         Ok(run)
     }

@@ -33,6 +33,12 @@ pub struct SessionSummary {
     pub confirmation_latency: LatencySummary,
     /// The same for the sessions that were due in each 10 s of the run, by the first second.
     pub confirmation_by_10_s: BTreeMap<u64, LatencySummary>,
+    /// The same for the clients of each region that `benchmark --regions` emulates.
+    pub confirmation_by_region: BTreeMap<char, BTreeMap<u64, LatencySummary>>,
+    /// The first part of a simulated client's confirmation: the connection and the configuration.
+    pub configuration_latency: LatencySummary,
+    /// The second part, from the start of the upload until its receipt.
+    pub upload_latency: LatencySummary,
     /// With `--release-day`, the mean rate of the confirmations in the whole seconds of the burst.
     pub burst_reports_per_s: Option<f64>,
     /// A session's time for its evaluation.
@@ -68,8 +74,10 @@ pub(super) struct Statistics {
 #[derive(Default)]
 pub(super) struct Samples {
     pub start_delay: LatencyHistogram,
-    /// By the start of the 10 s in which the session was due.
-    confirmations: BTreeMap<u64, LatencyHistogram>,
+    /// By the client's region, and the start of the 10 s in which the session was due.
+    confirmations: BTreeMap<(Option<usize>, u64), LatencyHistogram>,
+    pub configuration: LatencyHistogram,
+    pub upload: LatencyHistogram,
     pub evaluation: LatencyHistogram,
     pub evaluation_count: u64,
     /// The sampled evaluations, with their responses.
@@ -89,10 +97,15 @@ impl Statistics {
     }
 
     /// `due_offset` is the time from the start of the run until the session was due.
-    pub fn record_confirmation(&self, due_offset: Duration, latency: Duration) {
+    pub fn record_confirmation(
+        &self,
+        region: Option<usize>,
+        due_offset: Duration,
+        latency: Duration,
+    ) {
         let confirmations = &mut self.samples.borrow_mut().confirmations;
         (confirmations
-            .entry(due_offset.as_secs() / 10 * 10)
+            .entry((region, due_offset.as_secs() / 10 * 10))
             .or_default())
         .record(latency, 1);
     }
@@ -104,13 +117,15 @@ impl Statistics {
             .merge(other.randomness.into_inner());
         let (total, other) = (self.samples.get_mut(), other.samples.into_inner());
         total.start_delay.merge(&other.start_delay);
-        for (start_s, histogram) in other.confirmations {
+        for (key, histogram) in other.confirmations {
             total
                 .confirmations
-                .entry(start_s)
+                .entry(key)
                 .or_default()
                 .merge(&histogram);
         }
+        total.configuration.merge(&other.configuration);
+        total.upload.merge(&other.upload);
         total.evaluation.merge(&other.evaluation);
         total.session.merge(&other.session);
         total.evaluation_count += other.evaluation_count;
@@ -138,7 +153,16 @@ impl Statistics {
         summary.send_delay = samples.start_delay.summarize();
         summary.seconds = samples.seconds;
         let mut confirmation = LatencyHistogram::default();
-        (samples.confirmations.values()).for_each(|histogram| confirmation.merge(histogram));
+        let mut intervals = BTreeMap::<u64, LatencyHistogram>::new();
+        let mut confirmation_by_region = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for (&(region, start_s), histogram) in &samples.confirmations {
+            confirmation.merge(histogram);
+            intervals.entry(start_s).or_default().merge(histogram);
+            if let Some(name) = region.and_then(|index| ('a'..).nth(index)) {
+                (confirmation_by_region.entry(name).or_default())
+                    .insert(start_s, histogram.summarize());
+            }
+        }
         let session_count = summary.acknowledgement_latency.sample_count;
         let burst_reports_per_s = fleet.find_burst_position().and_then(|position| {
             let [start_s, end_s] = [position, session_count]
@@ -156,9 +180,12 @@ impl Statistics {
             relays: self.relays.into_inner(),
             randomness: self.randomness.into_inner(),
             confirmation_latency: confirmation.summarize(),
-            confirmation_by_10_s: (samples.confirmations.iter())
+            confirmation_by_10_s: (intervals.iter())
                 .map(|(&start_s, histogram)| (start_s, histogram.summarize()))
                 .collect(),
+            confirmation_by_region,
+            configuration_latency: samples.configuration.summarize(),
+            upload_latency: samples.upload.summarize(),
             burst_reports_per_s,
             evaluation_latency: samples.evaluation.summarize(),
             verified_proof_count: self.verified_count,
@@ -256,10 +283,26 @@ impl SessionSummary {
         )?;
         write!(formatter, "Confirmation:  {}", self.confirmation_latency)?;
         if (2..=MAX_PRINTED_INTERVAL_COUNT).contains(&self.confirmation_by_10_s.len()) {
-            formatter.write_str("\n  p99 in ms, by 10 s:")?;
-            for latency in self.confirmation_by_10_s.values() {
-                write!(formatter, " {:.0}", latency.p99_ms)?;
+            let regions = (self.confirmation_by_region.iter())
+                .map(|(name, intervals)| (format!("p99 in region {name}"), intervals));
+            let total = ("p99 in ms, by 10 s".to_owned(), &self.confirmation_by_10_s);
+            for (label, intervals) in [total].into_iter().chain(regions) {
+                write!(formatter, "\n  {label}:")?;
+                for latency in intervals.values() {
+                    write!(formatter, " {:.0}", latency.p99_ms)?;
+                }
             }
+        }
+        if self.upload_latency.sample_count > 0 {
+            write!(
+                formatter,
+                "\n  configuration: {}\n  upload: {}",
+                self.configuration_latency, self.upload_latency
+            )?;
+        }
+        if options.has_reveal_probes {
+            writeln!(formatter)?;
+            summary.write_reveal_lag(formatter)?;
         }
         Ok(())
     }

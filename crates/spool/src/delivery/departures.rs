@@ -51,10 +51,10 @@ impl Departures {
         }
     }
 
-    /// Moves to the first envelope that departs after `fraction`.
-    pub fn skip_due(&mut self, fraction: f64) {
+    /// Moves to the first envelope that departs after `fraction`, but not beyond `max_index`.
+    pub fn skip_due(&mut self, fraction: f64, max_index: u32) {
         let exponent = -(-fraction).ln_1p();
-        while self.exponent <= exponent && self.index < self.envelope_count {
+        while self.exponent <= exponent && self.index < max_index.min(self.envelope_count) {
             self.index += 1;
             self.add_gap();
         }
@@ -82,7 +82,7 @@ mod tests {
                 let mut departures = Departures::new(seed, envelope_count, 0);
                 for (tenth, count) in (1..).zip(&mut counts) {
                     let index = departures.index();
-                    departures.skip_due(f64::from(tenth) / 10.0);
+                    departures.skip_due(f64::from(tenth) / 10.0, u32::MAX);
                     *count += departures.index() - index;
                 }
                 assert_eq!(departures.count_remaining(), 0);
@@ -98,7 +98,7 @@ mod tests {
     #[test]
     fn cursor_at_an_index_continues_the_times_of_one_that_has_advanced_there() {
         let mut owner = Departures::new([7; 32], 1000, 0);
-        owner.skip_due(0.4);
+        owner.skip_due(0.4, u32::MAX);
         let holder = Departures::new([7; 32], 1000, owner.index());
         assert!(holder.get_fraction() > 0.4 && holder.get_fraction() == owner.get_fraction());
         let other_segment = Departures::new([8; 32], 1000, owner.index());

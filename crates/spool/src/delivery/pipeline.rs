@@ -4,6 +4,7 @@
 //! be in flight, but they are released in order, because a file's released envelopes are a prefix.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 
 use asterism_envelope::DeliveryResult;
 use asterism_protocol::Epoch;
@@ -16,21 +17,32 @@ use crate::Action;
 use crate::data::delivery::{SegmentRead, read_batches, split_off_envelopes};
 use crate::data::{FileId, FileRange, Output};
 use crate::state::context::Context;
+use crate::state::files::{File, Files};
 
 const MAX_STEP_COUNT: usize = 16;
 /// After this long without a commit, a further step would only add to what a takeover repeats.
 const MAX_UNANSWERED_MS: i64 = 1500;
 /// A peer that takes over repeats the committed batches of a step, so such a step gets more time.
 const PARTIAL_STEP_TIMEOUT_FACTOR: i64 = 4;
+/// A restart or a takeover leaves envelopes unsent for less than this many takeover delays.
+const MAX_UNSENT_DELAY_FACTOR: i64 = 3;
+/// The repeats in flight start at the lower size, and double per round trip while they delay nothing.
+const REPEAT_LIMIT_RANGE_BYTES: RangeInclusive<usize> = 16 << 10..=128 << 20;
+/// A step with new envelopes that takes longer halves that size. It is twice the time of a slow commit.
+const MAX_NEW_STEP_MS: i64 = 5000;
 const MIN_RETRY_DELAY_MS: i64 = 50;
 const MAX_RETRY_DELAY_MS: i64 = 2000;
 
 pub(super) struct Pipeline {
     epoch: Epoch,
     cursors: Cursors,
-    /// They precede the envelopes of `steps`.
-    provisional: Option<ProvisionalEnvelopes>,
+    repeat_cursors: Cursors,
+    /// The limit on the repeats in `steps`. The congestion window alone would let them fill a slow link.
+    repeat_limit_bytes: usize,
+    provisional: ProvisionalEnvelopes,
     steps: VecDeque<Step>,
+    /// Whether a step has ended since the start, which shows whether a metric is flooded.
+    has_verdict: bool,
     /// Whether a job reads the next step.
     is_reading: bool,
     /// Whether envelopes before a cursor are in no step. No step starts until all have ended.
@@ -43,7 +55,10 @@ pub(super) struct Pipeline {
 #[derive(Default)]
 struct Step {
     ranges: Vec<FileRange>,
+    start_ms: i64,
     size_bytes: usize,
+    /// The part of `size_bytes` that repeats take, as estimated from their number.
+    repeat_bytes: usize,
     unsent_batches: Vec<Bytes>,
     /// By action ID.
     sent_batches: BTreeMap<u64, (Bytes, Transmission)>,
@@ -61,8 +76,11 @@ impl Pipeline {
         Self {
             epoch,
             cursors: Cursors::default(),
-            provisional: None,
+            repeat_cursors: Cursors::default(),
+            repeat_limit_bytes: *REPEAT_LIMIT_RANGE_BYTES.start(),
+            provisional: ProvisionalEnvelopes::default(),
             steps: VecDeque::new(),
+            has_verdict: false,
             is_reading: false,
             has_gap: false,
             progress_ms: 0,
@@ -80,7 +98,7 @@ impl Pipeline {
 
     /// Returns since when the verdicts have been provisional.
     pub fn get_provisional_since_ms(&self) -> Option<i64> {
-        self.provisional.as_ref().map(|each| each.since_ms)
+        self.provisional.get_since_ms()
     }
 
     /// Iterates over the files of each step, and tells whether a collector may be committing it.
@@ -100,11 +118,12 @@ impl Pipeline {
     }
 
     pub fn expire_cursors(&mut self, context: &Context) {
-        if self.is_idle() && std::mem::take(&mut self.has_gap) {
-            self.provisional = None;
-        }
-        let has_steps = !self.is_idle() || self.provisional.is_some();
-        self.cursors.expire_cursors(&context.files, has_steps);
+        let (files, has_steps) = (&context.files, !self.is_idle());
+        self.has_gap &= has_steps;
+        let new = |id, file: &File| self.provisional.get_new_indexes(id, file);
+        self.cursors.expire_cursors(files, &new, has_steps);
+        let repeats = |id, file: &File| self.provisional.get_repeat_indexes(id, file);
+        (self.repeat_cursors).expire_cursors(files, &repeats, has_steps);
     }
 
     /// Starts to read envelopes that depart until `due_ms`.
@@ -125,7 +144,7 @@ impl Pipeline {
             return;
         }
         let epoch = self.epoch;
-        let mut reads = (self.cursors).select_envelopes(context, epoch, due_ms, step_bytes);
+        let mut reads = self.select_envelopes(context, due_ms, step_bytes);
         if reads.is_empty() {
             return;
         }
@@ -141,6 +160,52 @@ impl Pipeline {
         });
     }
 
+    /// Selects the new envelopes that are due, and fills the rest of `max_bytes` with repeats.
+    fn select_envelopes(
+        &mut self,
+        context: &Context,
+        due_ms: i64,
+        mut max_bytes: usize,
+    ) -> Vec<SegmentRead> {
+        // A relay that starts or takes over during a flood cannot tell which of the overdue envelopes
+        // have been sent. Most of the older ones have, so they must not delay the others.
+        let skip_ms = due_ms - MAX_UNSENT_DELAY_FACTOR * context.settings.get_takeover_delay_ms();
+        let is_overdue = |file: &File| file.count_pending() > 0 && file.window.end_ms < skip_ms;
+        if !self.has_verdict
+            && (context.files.iterate_epoch(self.epoch)).any(|(_, file)| is_overdue(file))
+        {
+            if !self.steps.is_empty() {
+                return Vec::new();
+            }
+            max_bytes = max_bytes.min(self.repeat_limit_bytes);
+        }
+        if self.provisional.is_deferred() && self.cursors.backlog().selected_ms < skip_ms {
+            let new = |id, file: &File| self.provisional.get_new_indexes(id, file);
+            for range in (self.cursors).skip_envelopes(context, self.epoch, &new, skip_ms) {
+                self.provisional.skip_range(&context.files, &range);
+            }
+        }
+        let new = |id, file: &File| self.provisional.get_new_indexes(id, file);
+        let mut reads =
+            (self.cursors).select_envelopes(context, self.epoch, &new, due_ms, max_bytes);
+        let backlog = self.cursors.backlog();
+        let repeat_bytes = self.steps.iter().map(|step| step.repeat_bytes).sum();
+        let spare_bytes = (max_bytes.saturating_sub(backlog.selected_bytes as usize))
+            .min(self.repeat_limit_bytes.saturating_sub(repeat_bytes));
+        if backlog.selected_ms >= due_ms && spare_bytes > 0 && !self.provisional.is_empty() {
+            let repeats = |id, file: &File| self.provisional.get_repeat_indexes(id, file);
+            let cursors = &mut self.repeat_cursors;
+            reads.extend(cursors.select_envelopes(
+                context,
+                self.epoch,
+                &repeats,
+                due_ms,
+                spare_bytes,
+            ));
+        }
+        reads
+    }
+
     pub fn add_step(
         &mut self,
         context: &mut Context,
@@ -151,6 +216,7 @@ impl Pipeline {
         let mut ranges = Vec::with_capacity(reads.len());
         for mut read in reads {
             self.cursors.return_reader(&mut read);
+            self.repeat_cursors.return_reader(&mut read);
             match read.error {
                 Some(error) => {
                     self.has_gap = true;
@@ -162,11 +228,19 @@ impl Pipeline {
         if ranges.is_empty() {
             return;
         }
+        let size_bytes: usize = batches.iter().map(Bytes::len).sum();
+        let count_envelopes = |range: &FileRange| range.indexes.len();
+        let repeats = ranges
+            .iter()
+            .filter(|each| self.provisional.is_repeat(each));
+        let repeat_bytes = size_bytes * repeats.map(count_envelopes).sum::<usize>()
+            / ranges.iter().map(count_envelopes).sum::<usize>();
         self.push_step(
             context.now_ms(),
             Step {
                 ranges,
-                size_bytes: batches.iter().map(Bytes::len).sum(),
+                size_bytes,
+                repeat_bytes,
                 unsent_batches: batches,
                 ..Step::default()
             },
@@ -175,7 +249,7 @@ impl Pipeline {
 
     /// Asks for the cluster's revision with an empty batch, if provisional envelopes wait for it.
     pub fn request_revision(&mut self, now_ms: i64) {
-        if self.provisional.is_some() && self.is_idle() {
+        if self.provisional.get_since_ms().is_some() && self.is_idle() {
             let step = Step {
                 unsent_batches: vec![Bytes::new()],
                 ..Step::default()
@@ -188,7 +262,10 @@ impl Pipeline {
         if self.steps.is_empty() {
             (self.progress_ms, self.retry_ms) = (now_ms, now_ms);
         }
-        self.steps.push_back(step);
+        self.steps.push_back(Step {
+            start_ms: now_ms,
+            ..step
+        });
     }
 
     /// Sends the unsent batches if that is due, until `limit_bytes` are unanswered. Drops the steps
@@ -204,6 +281,11 @@ impl Pipeline {
             context.now_ms(),
         );
         let mut is_after_dropped_step = false;
+        let awaits_revision = self.provisional.get_since_ms().is_some();
+        // The request for a revision has no file whose deletion would end it.
+        (self.steps).retain(|step| {
+            awaits_revision || !step.ranges.is_empty() || !step.sent_batches.is_empty()
+        });
         self.steps.retain_mut(|step| {
             if step.unsent_batches.is_empty() {
                 return true;
@@ -268,23 +350,32 @@ impl Pipeline {
         Some((transmission, is_committed))
     }
 
-    /// Removes the first step if the cluster has stored all of it, and returns the envelopes that are now
-    /// final, in the order of each file.
-    pub fn take_committed_step(&mut self, now_ms: i64) -> Option<Vec<FileRange>> {
+    /// Returns envelopes that are now final, in the order of each file, or `None` if there are no more.
+    /// It removes the first step if the cluster has stored all of it.
+    pub fn take_final_ranges(&mut self, files: &Files, now_ms: i64) -> Option<Vec<FileRange>> {
+        let ranges = self.provisional.collect_final_ranges(files);
+        if !ranges.is_empty() {
+            return Some(ranges);
+        }
         let step = (self.steps)
             .pop_front_if(|step| step.unsent_batches.is_empty() && step.sent_batches.is_empty())?;
+        self.has_verdict = true;
+        let (min_bytes, max_bytes) = REPEAT_LIMIT_RANGE_BYTES.into_inner();
+        let has_new_envelopes = step.repeat_bytes < step.size_bytes;
+        self.repeat_limit_bytes =
+            match now_ms - step.start_ms > MAX_NEW_STEP_MS && has_new_envelopes {
+                true => (self.repeat_limit_bytes / 2).max(min_bytes),
+                false => (self.repeat_limit_bytes + step.repeat_bytes).min(max_bytes),
+            };
         if let Some(revision) = step.provisional_revision {
-            (self.provisional)
-                .get_or_insert_with(|| ProvisionalEnvelopes::new(now_ms))
-                .add_ranges(step.ranges, revision);
+            (self.provisional).record_provisional_verdict(files, &step.ranges, revision, now_ms);
             return Some(Vec::new());
         }
-        let Some(provisional) = self.provisional.take() else {
-            return Some(step.ranges);
-        };
-        let confirmed_ranges = provisional.confirm_ranges(step.current_revision);
-        self.has_gap |= confirmed_ranges.is_none();
-        Some([confirmed_ranges.unwrap_or_default(), step.ranges].concat())
+        if self.provisional.get_since_ms().is_some() {
+            // Repeats with a provisional verdict are behind these cursors.
+            (self.repeat_cursors, self.repeat_limit_bytes) = (Cursors::default(), min_bytes);
+        }
+        Some((self.provisional).record_final_verdict(files, step.ranges, step.current_revision))
     }
 }
 

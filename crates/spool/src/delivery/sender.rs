@@ -149,7 +149,7 @@ impl Sender {
 /// the other holders at once, so that a takeover repeats only the steps in flight.
 fn release_steps(context: &mut Context, pipeline: &mut Pipeline) -> Option<u64> {
     let (now_ms, mut envelope_count) = (context.now_ms(), None);
-    while let Some(mut ranges) = pipeline.take_committed_step(now_ms) {
+    while let Some(mut ranges) = pipeline.take_final_ranges(&context.files, now_ms) {
         // The envelopes after a dropped step are sent again with it.
         ranges.retain(|range| {
             let is_next = (context.files.get(range.id))

@@ -169,7 +169,7 @@ pub(super) fn finish_write(
     if file.state == FileState::Obsolete {
         return Err(create_conflict());
     }
-    file.envelope_count = prefix.envelope_count;
+    (file.envelope_count, file.is_fully_counted) = (prefix.envelope_count, true);
     if file.is_segment {
         context.files.complete_segment(prefix.id, now_ms);
     }

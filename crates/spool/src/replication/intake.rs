@@ -138,7 +138,8 @@ impl Intake {
                 while let Some((commit, result)) = journal.poll_commit(context, links) {
                     let duration_ms = now_ms - commit.start_ms;
                     // An early failure says nothing about the link.
-                    if result.is_ok() || duration_ms > FLIGHT_TARGET_MS {
+                    if !journal.is_bypassed() && (result.is_ok() || duration_ms > FLIGHT_TARGET_MS)
+                    {
                         (self.window).record_request(
                             commit.flight_bytes,
                             // Round trips must not shrink the window, which would fill the queue.
@@ -193,7 +194,7 @@ impl Intake {
         (self.shedder).report_wait_ms(self.measure_queue_age_ms(now_ms), now_ms)
     }
 
-    /// Returns the age of the oldest unanswered upload, or 0 without one.
+    /// Returns the age of the oldest unanswered upload that precedes a new one, or 0 without one.
     fn measure_queue_age_ms(&self, now_ms: i64) -> i64 {
         let arrival_times_ms = self.writers.values().filter_map(|writer| {
             let committed_ms = writer
@@ -222,9 +223,10 @@ impl Writer {
         )
     }
 
-    /// Returns the commits that have not ended, the oldest first.
+    /// Returns the commits that have not ended and share the link of the next one, the oldest first.
     fn iterate_commits(&self) -> impl Iterator<Item = &Commit> {
-        self.journals.iter().flat_map(Journal::commits)
+        let journals = self.journals.iter();
+        (journals.filter(|journal| !journal.is_bypassed())).flat_map(Journal::commits)
     }
 
     /// Commits the waiting uploads that fit in `window_bytes`, unless an earlier commit prevents it.
@@ -238,14 +240,9 @@ impl Writer {
         let (now_ms, Some(&(_, arrival_ms))) = (context.now_ms(), self.queue.front()) else {
             return;
         };
-        // If an overdue commit fails, so do all later ones. A waiting upload can still be refused.
-        let blocks_next_commit = |commit: &Commit| {
-            !commit.allows_next_commit || now_ms - commit.start_ms >= commit.overdue_age_ms
-        };
         let earlier_bytes = self.iterate_commits().map(|commit| commit.size_bytes).sum();
         let free_bytes = window_bytes.saturating_sub(earlier_bytes);
-        if self.journals.iter().any(Journal::is_writing)
-            || self.iterate_commits().any(blocks_next_commit)
+        if (self.journals.iter()).any(|journal| journal.blocks_next_commit(links, now_ms))
             || free_bytes < self.queued_bytes.min(window_bytes / 2)
         {
             return;

@@ -21,7 +21,7 @@ use crate::{PreparedUpload, UploadFailure};
 
 pub(super) const COMMIT_TIMEOUT_MS: i64 = 5000;
 /// A commit takes no upload beyond this size, which a connection sends in one round trip.
-const COMMIT_SIZE_BYTES: usize = 1 << 20;
+pub(super) const COMMIT_SIZE_BYTES: usize = 1 << 20;
 
 /// A journal that this process writes. Its file is locked until [`Self::close`].
 pub(super) struct Journal {
@@ -40,6 +40,8 @@ pub(super) struct Journal {
     /// That of the last write.
     local_write: WriteState,
     has_failed_commit: bool,
+    /// Its successor is slow or silent, and the pool's later commits go to the other one.
+    is_bypassed: bool,
     end_ms: i64,
     /// This relay's disk before the first commit.
     disk: DiskVersion,
@@ -54,11 +56,13 @@ pub(super) struct Commit {
     /// The size of all commits of the pool that had not ended at its start, its own included.
     pub flight_bytes: usize,
     /// From this age on, its link counts as slow.
-    pub overdue_age_ms: i64,
+    slow_age_ms: i64,
+    /// After this time without any confirmation, no further commit goes to its successor.
+    overdue_age_ms: i64,
     /// After this time without any confirmation, it goes to the other successor too.
     stall_timeout_ms: i64,
     /// Whether its successor takes a further commit before it has answered.
-    pub allows_next_commit: bool,
+    allows_next_commit: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -90,6 +94,7 @@ impl Journal {
             written_part_count: 0,
             local_write: WriteState::Succeeded,
             has_failed_commit: false,
+            is_bypassed: false,
             end_ms: now_ms + context.settings.get_journal_lifetime_ms(),
             disk: DiskVersion {
                 version: context.durable_disk_version,
@@ -106,7 +111,21 @@ impl Journal {
         &self.commits
     }
 
-    pub fn is_writing(&self) -> bool {
+    /// Returns whether its commits say nothing about the link of the next ones.
+    pub fn is_bypassed(&self) -> bool {
+        self.is_bypassed
+    }
+
+    /// If an overdue commit fails, so do all later ones. A waiting upload can still be refused.
+    pub fn blocks_next_commit(&self, links: &Links, now_ms: i64) -> bool {
+        let is_overdue = self.commits.front().is_some_and(|commit| {
+            now_ms - commit.start_ms.max(links.get_last_commit_end_ms()) >= commit.overdue_age_ms
+        });
+        let is_pipelined = self.commits.iter().all(|commit| commit.allows_next_commit);
+        self.is_writing() || (!self.is_bypassed && (is_overdue || !is_pipelined))
+    }
+
+    fn is_writing(&self) -> bool {
         self.local_write == WriteState::Running
     }
 
@@ -126,7 +145,7 @@ impl Journal {
         (self.commits.front()).map_or([self.end_ms; 2], |commit| {
             let progress_ms = commit.start_ms.max(self.successors.get_progress_ms());
             [
-                commit.start_ms + commit.overdue_age_ms,
+                commit.start_ms + commit.slow_age_ms,
                 progress_ms + commit.stall_timeout_ms,
             ]
         })
@@ -204,6 +223,7 @@ impl Journal {
             start_ms: context.now_ms(),
             size_bytes,
             flight_bytes: earlier_bytes + size_bytes,
+            slow_age_ms: receiver.map_or(0, |index| links.get_slow_age_ms(index)),
             overdue_age_ms: receiver.map_or(0, |index| links.get_overdue_age_ms(index)),
             stall_timeout_ms: receiver.map_or(0, |index| links.get_stall_timeout_ms(index)),
             allows_next_commit: receiver
@@ -214,6 +234,7 @@ impl Journal {
     pub fn handle_local_write(&mut self, context: &mut Context, result: io::Result<()>) {
         // A save must not record the new size with the previous number of envelopes.
         context.files.set_size(self.id(), self.encoder.size_bytes());
+        context.files[self.prefix.id].is_fully_counted = result.is_ok();
         self.local_write = match result {
             Ok(()) => {
                 context.files[self.prefix.id].envelope_count = self.prefix.envelope_count;
@@ -271,7 +292,7 @@ impl Journal {
         }
         let commit = self.commits.pop_front()?;
         if is_durable {
-            links.record_commit(elapsed_ms);
+            links.record_commit(elapsed_ms, context.now_ms());
             self.confirmed_envelope_count = self.parts[index].prefix.envelope_count;
             (self.successors).queue_notices(context, index, self.parts[index].prefix, self.disk);
         } else {
@@ -309,20 +330,24 @@ impl Journal {
         let Some(receiver) = self.successors.iterate_receivers(index).next() else {
             return self.send_part(context, links, index).is_some();
         };
-        let (now_ms, [overdue_ms, stall_ms]) = (context.now_ms(), self.list_timeouts_ms());
-        let slow_ms = self.commits[0].start_ms + links.get_slow_age_ms(receiver);
-        if now_ms >= slow_ms.min(overdue_ms) {
-            links.mark_slow(receiver, now_ms);
-        }
-        if now_ms < overdue_ms {
+        let (now_ms, [slow_ms, stall_ms]) = (context.now_ms(), self.list_timeouts_ms());
+        if now_ms < slow_ms.min(stall_ms) {
             return true;
+        }
+        // After a second send, the first receiver may be the one that catches up.
+        if !self.is_bypassed {
+            links.mark_slow(receiver, now_ms);
         }
         if let Some(other) = (self.successors).select_receiver(context, links, &self.parts, index) {
             // It lacks the earlier commits too, which would add to the load of a link that is only slow.
-            if now_ms >= stall_ms {
+            let is_stalled = now_ms >= stall_ms;
+            if is_stalled {
                 self.successors.send_parts(context, other, &self.parts);
-            } else if !links.is_slow(other, now_ms) {
-                self.end_ms = now_ms;
+            }
+            if (is_stalled || !links.is_slow(other, now_ms))
+                && !context.peers[other].status.is_disk_slow
+            {
+                (self.is_bypassed, self.end_ms) = (true, now_ms);
             }
         }
         true

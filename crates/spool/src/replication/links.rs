@@ -16,7 +16,8 @@ const SLOW_LINK_MS: i64 = 30_000;
 pub(super) struct Links {
     /// By peer index.
     links: BTreeMap<usize, Link>,
-    last_commit_duration_ms: i64,
+    last_commit_duration_ms: Option<i64>,
+    last_commit_end_ms: i64,
 }
 
 #[derive(Default)]
@@ -57,21 +58,27 @@ impl Links {
         SLOW_WRITE_MS + COMMIT_ROUND_TRIP_COUNT * self.get_round_trip_ms(peer_index)
     }
 
-    /// Returns the age from which a commit is overdue. A new connection needs two round trips to open,
-    /// and up to seven more to send a commit.
+    /// Returns the time without an answer from which a commit is overdue. A new connection needs two
+    /// round trips to open, and up to seven more to send a commit.
     pub fn get_overdue_age_ms(&self, peer_index: usize) -> i64 {
         SLOW_WRITE_MS + 10 * self.get_round_trip_ms(peer_index)
     }
 
-    pub fn record_commit(&mut self, duration_ms: i64) {
-        self.last_commit_duration_ms = duration_ms;
+    pub fn record_commit(&mut self, duration_ms: i64, now_ms: i64) {
+        (self.last_commit_duration_ms, self.last_commit_end_ms) = (Some(duration_ms), now_ms);
+    }
+
+    /// Returns when a commit of any journal last became durable.
+    pub fn get_last_commit_end_ms(&self) -> i64 {
+        self.last_commit_end_ms
     }
 
     /// Returns the time without an answer after which a successor may have failed.
     pub fn get_stall_timeout_ms(&self, peer_index: usize) -> i64 {
-        let timeout_ms = self
-            .get_overdue_age_ms(peer_index)
-            .max(3 * self.last_commit_duration_ms);
+        let timeout_ms = match self.last_commit_duration_ms {
+            Some(duration_ms) => self.get_slow_age_ms(peer_index).max(3 * duration_ms),
+            None => self.get_overdue_age_ms(peer_index),
+        };
         timeout_ms.min(COMMIT_TIMEOUT_MS / 2)
     }
 
@@ -80,6 +87,11 @@ impl Links {
     }
 
     pub fn is_slow(&self, peer_index: usize, now_ms: i64) -> bool {
-        (self.links.get(&peer_index)).is_some_and(|link| now_ms < link.slow_until_ms)
+        self.get_slow_until_ms(peer_index, now_ms).is_some()
+    }
+
+    /// Returns `None` unless the link counts as slow. Of two slow links, the lower value is better.
+    pub fn get_slow_until_ms(&self, peer_index: usize, now_ms: i64) -> Option<i64> {
+        Some(self.links.get(&peer_index)?.slow_until_ms).filter(|&time_ms| now_ms < time_ms)
     }
 }

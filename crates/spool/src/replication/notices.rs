@@ -1,8 +1,8 @@
 //! Makes a third relay the witness of the commits that are later than the disk versions that it knows.
 //!
-//! After a commit, its writer sends a [`CommitNotice`] to the successor without a copy. That relay keeps
-//! the last one in memory, and adds it to its answers to polls. A holder that neither has the commit
-//! nor has erased its journal is an old copy.
+//! After a commit, its writer sends a [`CommitNotice`] to the successor without a copy, and to the other
+//! neighbors while that one misses polls. A relay keeps the last one in memory, and adds it to its
+//! answers to polls. A holder that neither has the commit nor has erased its journal is an old copy.
 
 use super::ReplicationCall;
 use crate::data::FileId;
@@ -14,10 +14,10 @@ use crate::state::files::{File, FileState};
 /// A disk compares a notice, and remembers an erased journal, for this many versions.
 const NOTICE_VERSION_COUNT: u64 = 16;
 
-/// Keeps at most one request per successor in progress. A later notice replaces one that waits.
+/// Keeps at most one request per neighbor in progress. A later notice replaces one that waits.
 pub(super) fn send_notices(context: &mut Context) {
-    for position in 0..context.peers.successors().len() {
-        let index = context.peers.successors()[position];
+    for position in 0..context.peers.neighbors().len() {
+        let index = context.peers.neighbors()[position];
         let peer = &mut context.peers[index];
         if let Some(notice) = peer.unsent_notice.take_if(|_| !peer.is_notice_in_flight) {
             peer.is_notice_in_flight = true;

@@ -6,6 +6,7 @@ use asterism_envelope::DiskVersion;
 use bytes::Bytes;
 
 use super::ReplicationCall;
+use super::journal::COMMIT_SIZE_BYTES;
 use super::links::Links;
 use crate::data::FilePrefix;
 use crate::message::{CommitNotice, Operation};
@@ -154,7 +155,7 @@ impl Successors {
                 successor.offered_count > successor.sent_count,
                 Reverse((successor.confirmed_count, successor.sent_count)),
                 context.peers[index].status.is_disk_slow,
-                links.is_slow(index, context.now_ms()),
+                links.get_slow_until_ms(index, context.now_ms()),
             )
         });
         successor.map(|successor| successor.peer_index)
@@ -167,22 +168,29 @@ impl Successors {
             .iter_mut()
             .find(|successor| successor.peer_index == peer_index);
         let successor = successor.expect("select_receiver has returned the index");
-        let call = AppendCall {
-            prefix: parts[parts.len() - 1].prefix,
-            part_count: parts.len(),
-            failure_count: successor.failure_count,
+        // Release 0.3 takes one request at a time.
+        let max_bytes = match context.peers[peer_index].extension {
+            Some(_) => COMMIT_SIZE_BYTES as u64,
+            None => u64::MAX,
         };
-        let missing_parts = &parts[successor.sent_count..];
-        (successor.sent_count, successor.offered_count) = (parts.len(), parts.len());
-        let operation = Operation::AppendJournal {
-            prefix: call.prefix,
-            offset: missing_parts[0].offset,
-        };
-        let pages = Vec::from_iter(missing_parts.iter().map(|part| part.pages.clone()));
-        context.call_peer(peer_index, ReplicationCall::Append(call), operation, &pages);
+        successor.offered_count = parts.len();
+        while let Some(&Part { offset, .. }) = parts.get(successor.sent_count) {
+            let missing_parts = parts[successor.sent_count..].iter();
+            let request_parts = missing_parts.take_while(|part| part.offset - offset < max_bytes);
+            let pages = Vec::from_iter(request_parts.map(|part| part.pages.clone()));
+            successor.sent_count += pages.len();
+            let prefix = parts[successor.sent_count - 1].prefix;
+            let call = AppendCall {
+                prefix,
+                part_count: successor.sent_count,
+                failure_count: successor.failure_count,
+            };
+            let operation = Operation::AppendJournal { prefix, offset };
+            context.call_peer(peer_index, ReplicationCall::Append(call), operation, &pages);
+        }
     }
 
-    /// Tells the successors without the part that ends `prefix` which disks have it.
+    /// Tells the successor without the part that ends `prefix`, or its substitutes, which disks have it.
     pub fn queue_notices(
         &self,
         context: &mut Context,
@@ -195,9 +203,23 @@ impl Successors {
             prefix,
             disks: [own_disk, holder.disk],
         });
-        for successor in self.0.iter().filter(|other| !has_part(other)) {
-            let peer = &mut context.peers[successor.peer_index];
-            peer.unsent_notice = notice.filter(|_| peer.is_reachable());
+        let Some(other) = self.0.iter().find(|other| !has_part(other)) else {
+            return;
+        };
+        // The timeout of a poll would leave the commits of 2 s without a witness.
+        let witness = &context.peers[other.peer_index];
+        let substitute_ms = match witness.is_reachable() {
+            true => witness.answered_ms + 2 * context.settings.get_poll_interval_ms(),
+            false => i64::MIN,
+        };
+        for position in 0..context.peers.neighbors().len() {
+            let index = context.peers.neighbors()[position];
+            let peer = &mut context.peers[index];
+            let is_substitute = peer.answered_ms > substitute_ms
+                && (self.0.iter()).all(|successor| successor.peer_index != index);
+            if index == other.peer_index || is_substitute {
+                peer.unsent_notice = notice.filter(|_| peer.is_reachable());
+            }
         }
     }
 }

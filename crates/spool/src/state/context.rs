@@ -72,6 +72,7 @@ pub(crate) enum Purpose {
     Poll(FileStatuses),
     Release,
     Lookup,
+    EnvelopeCount(FileId),
     Replication(ReplicationCall),
 }
 
@@ -231,6 +232,7 @@ impl Context {
             released_count: 0,
             trimmed_count: 0,
             size_bytes: 0,
+            is_fully_counted: false,
             replicas: Vec::from_iter(
                 header
                     .replicas

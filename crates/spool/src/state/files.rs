@@ -17,6 +17,8 @@ const MAX_TOMBSTONE_COUNT: usize = 1 << 16;
 const TOMBSTONE_MARGIN_MS: i64 = 60_000;
 /// By this time after a transfer, its receiver has published a later disk version, which shows a rollback.
 pub(crate) const DISCARD_DELAY_MS: i64 = 3000;
+/// More than any file has. The mixer reads a damaged file up to its end.
+pub(super) const UNKNOWN_ENVELOPE_COUNT: u32 = 1 << 20;
 
 #[derive(Default)]
 pub(crate) struct Files {
@@ -65,6 +67,8 @@ pub(crate) struct File {
     pub trimmed_count: u32,
     /// Only [`Files::set_size`] changes it.
     pub size_bytes: u64,
+    /// Whether `envelope_count` covers all of `size_bytes`. A torn or failed commit adds only to the size.
+    pub is_fully_counted: bool,
     /// The files that stay unreleased until this segment is on two relays, or is delivered.
     pub inputs: Vec<FileRange>,
     /// The peer indexes of the relays that may hold it, in order of preference. Empty if any may.
@@ -107,6 +111,15 @@ struct Tombstone {
     released_count: u32,
     stored_ms: i64,
     removed_ms: i64,
+    /// `None` unless this process has erased the file.
+    extent: Option<Extent>,
+}
+
+#[derive(Clone, Copy)]
+struct Extent {
+    envelope_count: u32,
+    /// `None` for a segment, whose count never changes.
+    journal_bytes: Option<u64>,
 }
 
 impl File {
@@ -119,6 +132,18 @@ impl File {
 
     pub fn is_unreadable(&self) -> bool {
         matches!(self.state, FileState::Unreadable { .. })
+    }
+
+    /// Returns whether only a peer can tell how many envelopes it has.
+    pub fn lacks_count(&self) -> bool {
+        self.is_unreadable() && self.envelope_count == UNKNOWN_ENVELOPE_COUNT
+    }
+
+    fn get_extent(&self) -> Option<Extent> {
+        (self.is_segment || self.is_fully_counted).then_some(Extent {
+            envelope_count: self.envelope_count,
+            journal_bytes: (!self.is_segment).then_some(self.size_bytes),
+        })
     }
 
     /// Returns for how long this relay has held it, by its monotonic clock and without downtime.
@@ -361,6 +386,7 @@ impl Files {
             released_count: 0,
             stored_ms,
             removed_ms: now_ms,
+            extent: None,
         });
         tombstone.released_count = tombstone.released_count.max(prefix.envelope_count);
         tombstone.removed_ms = now_ms;
@@ -410,13 +436,19 @@ impl Files {
             .remove(&id)
             .expect("a locked file stays in the table");
         self.size_bytes -= file.size_bytes;
-        if file.released_count > 0 {
-            let prefix = FilePrefix {
-                id,
-                envelope_count: file.released_count,
-            };
-            self.record_release(prefix, file.stored_ms, now_ms);
-        }
+        let envelope_count = file.released_count;
+        self.record_release(FilePrefix { id, envelope_count }, file.stored_ms, now_ms);
+        (self.tombstones.entry(id)).and_modify(|tombstone| tombstone.extent = file.get_extent());
+    }
+
+    /// Returns the number of envelopes in a peer's file `id`. Two copies of a journal with the same
+    /// `size_bytes` have the same commits.
+    pub fn find_envelope_count(&self, id: FileId, size_bytes: u64) -> Option<u32> {
+        let extent = match self.get(id) {
+            Some(file) => file.get_extent().filter(|_| !file.is_locked),
+            None => self.tombstones.get(&id)?.extent,
+        }?;
+        (extent.journal_bytes.is_none_or(|own| own == size_bytes)).then_some(extent.envelope_count)
     }
 
     /// Keeps the tombstones of the files that existed when some peer last answered, or last sent a

@@ -32,7 +32,7 @@ use crate::delivery::{lag, schedule, sender};
 use crate::lookup::{LOOKUP_TIMEOUT_MS, ReceiptLookup};
 use crate::message::{NEEDS_LIST, Operation, Request, decode_message, encode_message};
 use crate::replication::{Answer, Replication};
-use crate::{Action, Event, Now, PeerError, SpoolSettings};
+use crate::{Action, Event, Now, PeerError, PreparedUpload, SpoolSettings};
 
 pub(crate) const POLL_TIMEOUT_MS: i64 = 2000;
 
@@ -122,6 +122,19 @@ impl SpoolState {
         self.replication.advance_commits(&mut self.context);
     }
 
+    /// Like an [`Event::Upload`] for each of `uploads`, but starts no commit. The caller then applies
+    /// an event, so that all of them share one.
+    pub fn queue_uploads(
+        &mut self,
+        uploads: impl IntoIterator<Item = (u64, PreparedUpload)>,
+        now: Now,
+    ) {
+        self.context.now = now;
+        for (id, upload) in uploads {
+            (self.lookup).handle_upload(&mut self.context, &mut self.replication, id, upload);
+        }
+    }
+
     /// Takes the next action.
     pub fn poll_action(&mut self) -> Option<Action> {
         self.context.actions.pop_front()
@@ -197,7 +210,7 @@ impl SpoolState {
         let (now_ms, peers) = (self.context.now_ms(), &self.context.peers);
         let expired_calls = self.context.calls.extract_if(.., |_, call| {
             let timeout_ms = match call.purpose {
-                Purpose::Poll(_) | Purpose::Release => POLL_TIMEOUT_MS,
+                Purpose::Poll(_) | Purpose::Release | Purpose::EnvelopeCount(_) => POLL_TIMEOUT_MS,
                 Purpose::Lookup => LOOKUP_TIMEOUT_MS,
                 Purpose::Replication(purpose) => {
                     purpose.get_timeout_ms(&self.context.settings, &peers[call.peer_index])
@@ -346,6 +359,10 @@ impl SpoolState {
                 &self.replication,
                 queries,
             ))),
+            Operation::CountEnvelopes { id, size_bytes } => {
+                let count = context.files.find_envelope_count(id, size_bytes);
+                Ok(Some(encode_message(&count)))
+            }
             Operation::Release(prefixes) => {
                 for prefix in prefixes {
                     context.files.release_prefix(prefix, now_ms);
@@ -374,6 +391,13 @@ impl SpoolState {
                 self.replication.finish_poll(context, peer_index, sent_ms);
             }
             Purpose::Release => {}
+            Purpose::EnvelopeCount(id) => {
+                let count = response.and_then(|bytes| decode_message(&bytes).ok()?.0);
+                let file = context.files.get_mut(id).filter(|file| file.lacks_count());
+                if let Some((file, count)) = file.zip(count) {
+                    file.envelope_count = count;
+                }
+            }
             Purpose::Lookup => {
                 (self.lookup).finish_call(context, &mut self.replication, peer_index, response)
             }

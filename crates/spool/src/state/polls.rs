@@ -11,8 +11,8 @@ use super::poll_lists::{FileStatuses, PollLists, add_statuses};
 use super::witnesses;
 use crate::data::{FileId, FilePrefix};
 use crate::message::{
-    FileChanges, FileStatus, ListChanges, NEEDS_LIST, PeerStatus, PollExtension, PollResponse,
-    decode_poll_response, encode_poll_response,
+    FileChanges, FileStatus, ListChanges, NEEDS_LIST, Operation, PeerStatus, PollExtension,
+    PollResponse, decode_poll_response, encode_poll_response,
 };
 use crate::replication::notices;
 
@@ -38,6 +38,12 @@ impl Polls {
         let ids = files.map(|(id, _)| id).collect();
         let (operation, files) = self.lists.create_request(peer_index, ids);
         context.call_peer(peer_index, Purpose::Poll(files), operation, &[]);
+        let has_operation = context.peers[peer_index].extension.is_some();
+        let files = (context.files.iter()).filter(|(_, file)| has_operation && file.lacks_count());
+        for (id, size_bytes) in Vec::from_iter(files.map(|(id, file)| (id, file.size_bytes))) {
+            let operation = Operation::CountEnvelopes { id, size_bytes };
+            context.call_peer(peer_index, Purpose::EnvelopeCount(id), operation, &[]);
+        }
     }
 
     pub fn answer_poll(

@@ -3,7 +3,7 @@
 //!
 //! Forwarding both would show the collector a set of duplicates that belong to one client.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 
 use asterism_envelope::Receipt;
 use asterism_protocol::Epoch;
@@ -23,7 +23,8 @@ const LIFETIME_MS: i64 = LIFETIME_HOURS as i64 * HOUR_MS as i64;
 #[derive(Default)]
 pub(crate) struct Receipts {
     /// The low byte of each entry is the hour of its insertion. Those of release 0.3 have no epoch.
-    buckets: BTreeMap<(Option<Epoch>, u16), VecDeque<u64>>,
+    /// A tree of this size would cost each upload several cache misses. No result depends on the order.
+    buckets: HashMap<(Option<Epoch>, u16), VecDeque<u64>>,
     hour: u8,
     unsaved_fingerprints: BTreeMap<Epoch, Vec<Fingerprint>>,
     /// The epochs that may have a file.
@@ -134,8 +135,7 @@ impl Receipts {
         let closed_epochs = BTreeSet::from_iter(epochs.filter(|&epoch| is_closed(epoch)));
         for &epoch in &closed_epochs {
             self.unsaved_fingerprints.remove(&epoch);
-            let keys = (Some(epoch), 0)..=(Some(epoch), u16::MAX);
-            self.buckets.extract_if(keys, |_, _| true).for_each(drop);
+            self.buckets.retain(|key, _| key.0 != Some(epoch));
         }
         ReceiptUpdate {
             hour: now.unix_ms / HOUR_MS,

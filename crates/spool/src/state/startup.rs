@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use asterism_storage::{Disk, StorageError};
 
 use super::context::Context;
-use super::files::FileState;
+use super::files::{FileState, UNKNOWN_ENVELOPE_COUNT};
 use super::receipts::Receipts;
 use crate::data::directory::{FailedFiles, erase_path, load_files, overwrite_key, parse_file_id};
 use crate::data::journal::{Tail, read_envelope_count};
@@ -13,9 +13,6 @@ use crate::data::record::{Origin, Record};
 use crate::data::{FileId, FilePrefix, Layout, Pool};
 use crate::window::Window;
 use crate::{Now, SpoolSettings};
-
-/// More than any file has. The mixer reads a damaged file up to its end.
-const UNKNOWN_ENVELOPE_COUNT: u32 = 1 << 20;
 
 /// A process owns its files after about three poll intervals. It counts as stable after this many.
 const STABLE_POLL_COUNT: i64 = 10;
@@ -35,7 +32,7 @@ pub(super) fn load_context(
     }
     (record.first_erasure_version).get_or_insert(record.disk.version + 1);
     let mut context = Context::new(settings, record, seed, now);
-    let (now_ms, mut worst_tail) = (context.now_ms(), Tail::Intact);
+    let (now_ms, mut has_torn_tail) = (context.now_ms(), false);
     context.receipts = Receipts::load(disk, now);
     for &epoch in &context.receipts.stored_epochs {
         context.record.epochs.entry(epoch).or_default();
@@ -66,12 +63,12 @@ pub(super) fn load_context(
             file.load_window(now.get_offset_ms());
         }
         let is_damaged = loaded.tail == Tail::Damaged;
-        match is_damaged.then(|| find_envelope_count(loaded.id, loaded.size_bytes)) {
-            Some(Some(count)) => {
-                (file.state, file.envelope_count) =
-                    (FileState::Unreadable { since_ms: now_ms }, count)
-            }
-            _ => worst_tail = worst_tail.max(loaded.tail),
+        file.is_fully_counted = loaded.tail == Tail::Intact;
+        has_torn_tail |= loaded.tail == Tail::Torn;
+        if is_damaged {
+            file.state = FileState::Unreadable { since_ms: now_ms };
+            file.envelope_count =
+                find_envelope_count(loaded.id, loaded.size_bytes).unwrap_or(UNKNOWN_ENVELOPE_COUNT);
         }
         context.files.set_size(loaded.id, loaded.size_bytes);
         progress.released.push(FilePrefix {
@@ -83,9 +80,9 @@ pub(super) fn load_context(
             context.files.damaged_file_total += 1;
         }
     })?;
-    let mut add_replaceable_file = |id: FileId| {
+    let mut add_replaceable_file = |id: FileId, default_count: Option<u32>| {
         let size_bytes = disk.open_file(&id.to_path()).ok()?.get_size().ok()?;
-        let count = find_envelope_count(id, size_bytes)?;
+        let count = find_envelope_count(id, size_bytes).or(default_count)?;
         let state = FileState::Unreadable { since_ms: now_ms };
         add_unreadable_file(&mut context, id, state, count);
         context.files.set_size(id, size_bytes);
@@ -93,10 +90,10 @@ pub(super) fn load_context(
     };
     damaged_paths.retain(|path| {
         parse_file_id(path)
-            .and_then(&mut add_replaceable_file)
+            .and_then(|id| add_replaceable_file(id, Some(UNKNOWN_ENVELOPE_COUNT)))
             .is_none()
     });
-    unreadable_ids.retain(|&id| add_replaceable_file(id).is_none());
+    unreadable_ids.retain(|&id| add_replaceable_file(id, None).is_none());
     for &id in &unreadable_ids {
         add_unreadable_file(&mut context, id, FileState::Damaged, UNKNOWN_ENVELOPE_COUNT);
     }
@@ -122,7 +119,11 @@ pub(super) fn load_context(
     let is_other_directory = origins.is_some_and(|(old, new)| old.anchor_inode != new.anchor_inode);
     record.origin = origin.or(record.origin.take());
     let is_missing_files = progress.stored.iter().any(|saved| {
-        (context.files.get(saved.id)).is_none_or(|file| file.envelope_count < saved.envelope_count)
+        let saved_bytes = (saved_files.get(&saved.id)).and_then(|(_, own)| own.journal_bytes);
+        (context.files.get(saved.id)).is_none_or(|file| {
+            file.envelope_count < saved.envelope_count
+                || file.lacks_count() && Some(file.size_bytes) < saved_bytes
+        })
     });
     if is_missing_files {
         tracing::error!("spool files are missing or truncated; the peers' copies replace them");
@@ -131,15 +132,14 @@ pub(super) fn load_context(
         || is_other_directory
         || Record::is_copied(disk)
         || is_missing_files
-        || worst_tail == Tail::Damaged
         || !damaged_paths.is_empty()
         || !unreadable_ids.is_empty();
     let known_outage_ids = super::witnesses::list_outage_ids(record);
-    if worst_tail == Tail::Torn {
+    if has_torn_tail {
         // They no longer match the cluster's, but still show which neighbors are no witnesses.
         (record.outage_ids.values_mut()).for_each(|id| *id = id.wrapping_add(1));
     }
-    if worst_tail == Tail::Torn || !is_same_origin {
+    if has_torn_tail || !is_same_origin {
         (record.is_synchronized, record.membership) = (false, None);
     }
     if let Some(membership) = record.membership.as_ref().filter(|_| !has_lost_files) {

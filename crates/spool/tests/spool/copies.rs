@@ -478,12 +478,16 @@ fn damaged_journal_of_the_last_second_is_no_lost_disk() {
 }
 
 #[test]
-#[should_panic(expected = "the disk counts as lost")]
-fn known_issue_damaged_file_of_the_last_second_counts_as_a_lost_disk() {
-    let mut world = World::start();
-    world.send_uploads(0, 0..1);
-    world.damage_footer(0);
-    check_delivery_beside_a_dead_relay(world, 0, 500, 0);
+fn damaged_file_of_the_last_second_without_a_footer_is_no_lost_disk() {
+    for (index, offset_bytes) in [(0, 20), (0, 500), (1, 20), (1, 500)] {
+        // The peer delivers it after or before the start.
+        for downtime_ms in [0, 2 * DELAY_MS] {
+            let mut world = World::start();
+            world.send_uploads(0, 0..1);
+            world.damage_footer(index);
+            check_delivery_beside_a_dead_relay(world, index, offset_bytes, downtime_ms);
+        }
+    }
 }
 
 #[test]
@@ -499,7 +503,13 @@ fn damaged_footer_does_not_hide_a_commit_that_only_a_dead_relay_has() {
     let (disk, path) = (&world.relays[0].disk, &world.list_files(0)[0]);
     disk.flip_bit(path, 8 * (4096 + 500)).unwrap();
     world.restart_relay(0);
-    assert_ne!(world.get_report(0).disk_id, disk_id);
+    // Until it has asked its peers, it is unhealthy, and confirms no handover.
+    world.wait_until(4 * TAKEOVER_MS, |world| {
+        let report = world.get_report(0);
+        let is_lost = report.disk_id != disk_id;
+        assert!(is_lost || !world.get_state(0).is_caught_up() && report.copy_holders.is_none());
+        is_lost
+    });
 }
 
 fn check_delivery_beside_a_dead_relay(
@@ -632,6 +642,20 @@ fn third_relay_shows_the_loss_of_the_last_writes() {
                     delay_ms
                 ));
             }
+        }
+    }
+}
+
+#[test]
+fn other_neighbor_shows_the_loss_of_the_last_writes_while_the_third_relay_is_cut_off() {
+    for partition_ms in [1600, 5000] {
+        for delay_ms in [50, 300, 600] {
+            let mut world = World::start_with(1, 4, create_settings());
+            world.send_uploads(3, 1..2);
+            world.run_for(20_000);
+            world.broken_links.extend([(0, 2), (2, 0)]);
+            world.run_for(partition_ms);
+            assert!(!roll_back_last_upload(&mut world, 0, false, delay_ms));
         }
     }
 }
@@ -833,4 +857,53 @@ fn restarted_relay_confirms_no_handover_before_its_first_directive() {
             [is_cluster_up; 2]
         );
     }
+}
+
+/// The torn copy has the size of the whole journal, but only its first commit.
+#[test]
+fn torn_copy_does_not_hide_a_commit_that_only_a_dead_relay_has() {
+    let mut world = World::start();
+    world.send_uploads(0, 0..1);
+    world.relays[1].disk.set_sync_failure(true);
+    world.send_uploads(0, 1..2);
+    // The commit notice arrives, so that the restart forgets it.
+    world.run_for(50);
+    world.kill_relay(2);
+    world.relays[1].disk.set_sync_failure(false);
+    let file = (world.relays[1].disk.open_file(&world.list_files(1)[0])).unwrap();
+    file.write_at(4096, &[0; 4096]).unwrap();
+    world.restart_relay(1);
+    world.damage_footer(0);
+    (world.relays[0]
+        .disk
+        .flip_bit(&world.list_files(0)[0], 8 * (4096 + 500)))
+    .unwrap();
+    world.restart_relay(0);
+    world.run_for(2000);
+    world.replace_disk(2, MemoryDisk::new(0));
+    world.run_for(DELAY_MS + 4 * TAKEOVER_MS);
+    assert!(
+        world.has_double_loss,
+        "{} of 16 envelopes are delivered",
+        world.deliveries.len()
+    );
+}
+
+/// A peer has the first commit only, so it could confirm the count of the truncated file.
+#[test]
+fn damaged_journal_that_is_shorter_than_its_saved_size_is_a_loss() {
+    let mut world = World::start();
+    let disk_id = world.get_report(0).disk_id;
+    world.send_uploads(0, 0..1);
+    world.relays[1].disk.set_sync_failure(true);
+    world.send_uploads(0, 1..2);
+    world.run_for(1100);
+    world.kill_relay(2);
+    world.relays[1].disk.set_sync_failure(false);
+    let (disk, path) = (&world.relays[0].disk, &world.list_files(0)[0]);
+    disk.open_file(path).unwrap().set_size(4096).unwrap();
+    disk.flip_bit(path, 8 * 500).unwrap();
+    world.damage_footer(0);
+    world.restart_relay(0);
+    assert_ne!(world.get_report(0).disk_id, disk_id);
 }

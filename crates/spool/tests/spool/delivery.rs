@@ -1,6 +1,6 @@
 //! A backlog leaves at the speed of the link, and its size slows neither a start nor a poll.
 
-use asterism_envelope::DeliveryResult;
+use asterism_envelope::{DeliveryResult, RelayEpochState};
 use asterism_spool::SpoolSettings;
 
 use crate::harness::*;
@@ -135,6 +135,18 @@ fn relays_keep_delivering_and_release_nothing_while_all_verdicts_are_provisional
     assert_eq!(world.count_files(), 6);
     world.verdict = DeliveryResult::CommittedAt(7);
     world.wait_until(DELAY_MS, |world| world.count_files() == 0);
+}
+
+#[test]
+fn close_after_provisional_verdicts_leaves_no_relay_lagging() {
+    let mut world = World::start();
+    world.verdict = DeliveryResult::Provisional(7);
+    world.send_uploads(0, 0..30);
+    world.run_for(DELAY_MS + 2 * TAKEOVER_MS);
+    world.epochs.insert(EPOCH, RelayEpochState::Closed);
+    world.run_for(10 * TAKEOVER_MS);
+    assert_eq!(world.count_files(), 0);
+    assert!((0..3).all(|index| world.get_status(index).can_deliver));
 }
 
 #[test]

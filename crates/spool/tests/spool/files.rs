@@ -113,7 +113,10 @@ fn key_of_a_damaged_file_is_destroyed_on_a_full_disk() {
         world.get_report(0).disk_id,
     );
     disk.flip_bit(&path, 8 * 30).unwrap();
-    world.damage_footer(0);
+    // A name of format version 1 has no epoch, so no peer can be asked for the file.
+    let old_path = path;
+    let path = old_path.with_file_name("0".repeat(32));
+    disk.rename(&old_path, &path).unwrap();
     disk.set_capacity(Some(disk.get_used_bytes()));
     world.restart_relay(0);
     assert_ne!(read_file(&disk, &path)[8..24], key);
@@ -186,16 +189,16 @@ fn write_fixture() {
 }
 
 #[test]
-fn spool_of_release_0_3_is_delivered_whole_and_remembers_its_receipts() {
-    // The uploads of these fixtures had no length prefixes.
-    let upload = asterism_envelope::Upload {
-        epoch: EPOCH,
-        is_repeat: false,
-        envelopes: &Vec::from_iter(
-            (0..8).flat_map(|index| crate::harness::build_envelope((0, index))),
-        ),
-    };
-    for release in ["0.3.0", "0.3.1"] {
+fn spool_since_release_0_3_is_delivered_whole_and_remembers_its_receipts() {
+    // Before 0.4, the uploads of the fixtures had no length prefixes.
+    for (release, length_prefix) in [("0.3.0", &[][..]), ("0.3.1", &[]), ("0.4.0", &[0, 128])] {
+        let frame_envelope =
+            |index| [length_prefix, &crate::harness::build_envelope((0, index))].concat();
+        let upload = asterism_envelope::Upload {
+            epoch: EPOCH,
+            is_repeat: false,
+            envelopes: &Vec::from_iter((0..8).flat_map(frame_envelope)),
+        };
         let mut world = World::start_with(2, 3, create_settings());
         world.run_for(3 * DELAY_MS);
         world.replace_disk(0, load_release_disk(release));

@@ -118,6 +118,7 @@ struct Transfer {
 pub struct Delivery {
     pub id: EnvelopeId,
     pub time_ms: u64,
+    pub verdict: DeliveryResult,
 }
 
 enum Input {
@@ -214,6 +215,7 @@ impl World {
         relay.state =
             Some(SpoolState::open(settings, &relay.disk, self.rng.random(), now).unwrap());
         relay.process_id += 1;
+        relay.transfers.clear();
         let configuration = EpochConfiguration {
             schedule: SCHEDULE.into(),
             epoch: EPOCH,
@@ -671,9 +673,13 @@ impl World {
                         parse_batch(batch).unwrap().map(parse_envelope_id),
                         self.now_ms,
                     );
-                    self.deliveries
-                        .extend(ids.map(|id| Delivery { id, time_ms }));
-                    self.verdict
+                    let verdict = self.verdict;
+                    (self.deliveries).extend(ids.map(|id| Delivery {
+                        id,
+                        time_ms,
+                        verdict,
+                    }));
+                    verdict
                 }
             },
         )

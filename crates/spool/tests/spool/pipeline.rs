@@ -328,6 +328,46 @@ fn distant_relay_avoids_a_slow_successor_and_refuses_only_if_another_region_is_f
 }
 
 #[test]
+fn loss_of_a_distant_successor_refuses_no_upload_and_delays_only_those_in_flight() {
+    for was_other_slow in [false, true] {
+        let mut world = start_distant_relays(1, 6, 150);
+        // The other relays report short waits, and only relay 0 sends its copies to relay 1.
+        let load = Load {
+            relay_count: 6,
+            interval_ms: 20,
+            envelope_count: 8,
+        };
+        if was_other_slow {
+            for (delays_ms, duration_ms) in [([800, 75], 1000), ([75, 800], 1000), ([75, 75], 0)] {
+                (world.link_delays_ms).extend([(0, 1), (0, 2)].into_iter().zip(delays_ms));
+                load.run_for(&mut world, duration_ms);
+            }
+        }
+        load.run_for(&mut world, 3000);
+        world.broken_links.insert((0, 1));
+        let outcome = load.run_for(&mut world, 5000);
+        outcome.check_all_confirmed();
+        assert!(outcome.get_percentile_ms(100) < 1100);
+        assert!(outcome.get_percentile_ms(97) < 300);
+    }
+}
+
+#[test]
+fn sole_successor_that_is_slow_but_answers_gets_further_commits() {
+    let mut world = start_distant_relays(1, 2, 40);
+    ONE_RELAY_LOAD.run_for(&mut world, 1000);
+    let mut waits_ms = Vec::new();
+    // The delay grows in steps, as a queue on the link does.
+    for delay_ms in [300, 600, 900] {
+        world.link_delays_ms.insert((0, 1), delay_ms);
+        let outcome = ONE_RELAY_LOAD.run_for(&mut world, 3000);
+        outcome.check_all_confirmed();
+        waits_ms = outcome.waits_ms;
+    }
+    assert!(waits_ms[waits_ms.len() / 2] < 1000);
+}
+
+#[test]
 fn overloaded_links_stay_busy_and_no_commit_times_out() {
     let mut world = start_distant_relays(1, 2, 0);
     world.network.bytes_per_ms.insert(0, 150);

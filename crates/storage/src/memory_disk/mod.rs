@@ -2,6 +2,7 @@
 
 mod inode;
 mod namespace;
+mod path_map;
 
 use std::fmt;
 use std::io;
@@ -245,14 +246,7 @@ impl Disk for MemoryDisk {
     }
 
     fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {
-        let state = self.state.lock();
-        let children = state
-            .namespace
-            .list_tree(path)
-            .filter(|(child, _)| get_parent(child) == path);
-        Ok(children
-            .filter_map(|(child, _)| Some(child.file_name()?.to_string_lossy().into_owned()))
-            .collect())
+        Ok(self.state.lock().namespace.list_names(path))
     }
 
     fn list_files(&self, path: &Path) -> io::Result<Vec<PathBuf>> {

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::Bound;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -11,6 +10,7 @@ use rand::RngExt;
 use rand::rngs::Xoshiro256PlusPlus;
 
 use super::inode::Inode;
+use super::path_map::PathMap;
 use crate::disk::get_parent;
 
 pub(super) type SharedInode = Arc<Mutex<Inode>>;
@@ -26,8 +26,8 @@ pub(super) type Transaction = BTreeMap<PathBuf, Option<Entry>>;
 
 #[derive(Clone, Default)]
 pub(super) struct Namespace {
-    current: BTreeMap<PathBuf, Entry>,
-    durable: BTreeMap<PathBuf, Entry>,
+    current: PathMap<Entry>,
+    durable: PathMap<Entry>,
     unsynced: Vec<Transaction>,
 }
 
@@ -68,9 +68,12 @@ impl Namespace {
         &'a self,
         root: &'a Path,
     ) -> impl Iterator<Item = (&'a PathBuf, &'a Entry)> {
-        self.current
-            .range::<Path, _>((Bound::Included(root), Bound::Unbounded))
-            .take_while(move |(path, _)| path.starts_with(root))
+        self.current.iterate_tree(root)
+    }
+
+    pub(super) fn list_names(&self, directory: &Path) -> Vec<String> {
+        let names = (self.current.iterate_children(directory)).filter_map(|path| path.file_name());
+        names.map(|name| name.to_string_lossy().into()).collect()
     }
 
     pub(super) fn list_files<'a>(
@@ -116,8 +119,8 @@ impl Namespace {
     /// Durably removes `root` and everything below it.
     pub(super) fn remove_tree(&mut self, root: &Path) {
         self.sync_directory(get_parent(root));
-        self.current.retain(|path, _| !path.starts_with(root));
-        self.durable.retain(|path, _| !path.starts_with(root));
+        self.current.remove_tree(root);
+        self.durable.remove_tree(root);
         self.unsynced.retain_mut(|transaction| {
             transaction.retain(|path, _| !path.starts_with(root));
             !transaction.is_empty()
@@ -131,8 +134,8 @@ impl Namespace {
                 apply_transaction(&mut self.durable, &transaction);
             }
         }
-        self.current.clear();
-        for (path, entry) in std::mem::take(&mut self.durable) {
+        self.current = PathMap::default();
+        for (path, entry) in std::mem::take(&mut self.durable).into_entries() {
             if let Entry::File(inode) = &entry {
                 inode.lock().lose_power(rng);
             }
@@ -170,11 +173,11 @@ impl Namespace {
     }
 }
 
-fn apply_transaction(entries: &mut BTreeMap<PathBuf, Entry>, transaction: &Transaction) {
+fn apply_transaction(entries: &mut PathMap<Entry>, transaction: &Transaction) {
     for (path, entry) in transaction {
         match entry {
             Some(entry) => entries.insert(path.clone(), entry.clone()),
             None => entries.remove(path),
-        };
+        }
     }
 }

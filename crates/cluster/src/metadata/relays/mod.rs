@@ -503,6 +503,16 @@ impl Metadata {
         self.record_double_losses();
     }
 
+    /// Must follow the addition of the record of `epoch`. If that is closed already, only a lost history
+    /// has served the epoch, and any relay may have files of it.
+    pub(super) fn await_relay_deletions(&mut self, epoch: Epoch) {
+        if self.is_upgraded() && self.is_closed(epoch) {
+            for record in self.relays.values_mut() {
+                (record.stored_epochs).extend((record.role != RelayRole::Removed).then_some(epoch));
+            }
+        }
+    }
+
     /// Lists the relays that have yet to drain `epoch`, or after its close to delete it.
     pub(super) fn list_pending_relays(&self, epoch: Epoch) -> Vec<String> {
         let is_closed = self.epochs[&epoch].state == EpochState::Closed;

@@ -21,7 +21,7 @@ impl ReplicaSet {
         &mut self,
         context: &mut Context,
         peers: &PeerTable,
-        disk: &DiskMonitor,
+        disk: &mut DiskMonitor,
     ) -> bool {
         let now_ms = context.now_ms();
         let mut has_leadership_changed = false;
@@ -33,7 +33,7 @@ impl ReplicaSet {
                 let is_paused = disk.should_pause_shards() && *group != RaftGroupId::Metadata;
                 replica.update_activity(log.is_writable(now_ms), is_paused);
                 has_leadership_changed |= replica.poll_consensus(context, log);
-                replica.poll_worker(context, log, disk.has_space());
+                replica.poll_worker(context, log, disk);
                 replica.consensus.poll_fetch(context);
                 replica.channels.poll_messages(
                     context,
@@ -216,8 +216,12 @@ impl ReplicaSet {
         );
         if replica.is_leader() && group != RaftGroupId::Metadata {
             let get_progress = |node| peers.get_replica_progress(node, group, now_ms);
-            let min_rate = context.tuning.get_min_log_rate_bytes_per_s() / replica_count;
-            replica.update_throttle(context, min_rate, get_progress);
+            // One shard can get all the bandwidth of a node that is below the floor.
+            let node_rate = context.tuning.get_min_log_rate_bytes_per_s();
+            replica.update_throttle(context, node_rate / replica_count, |node| {
+                get_progress(node)
+                    .filter(|_| peers.sum_replica_rates(node, group.log_id(), now_ms) > node_rate)
+            });
             replica.membership.resign_if_slow(
                 context,
                 &mut replica.consensus,

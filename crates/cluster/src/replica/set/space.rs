@@ -1,5 +1,7 @@
 //! The disk space that the replicas need, and the intake that fits into it.
 
+use std::cmp::Reverse;
+
 use asterism_cluster_api::{NodeId, Unavailable};
 
 use super::ReplicaSet;
@@ -36,6 +38,9 @@ impl ReplicaSet {
                 .sum(),
             max_reveal_bytes: shards()
                 .map(|replica| replica.apply_queue.max_reveal_bytes)
+                .sum(),
+            checkpoint_bytes: shards()
+                .map(|replica| replica.apply_queue.checkpoint_claim_bytes)
                 .sum(),
             has_leaderless_shard: disk.is_low()
                 && shards().any(|replica| peers.find_leader(replica.group, now_ms).is_none()),
@@ -87,21 +92,29 @@ impl ReplicaSet {
         }
     }
 
-    /// Returns the shard with the oldest entry of `log_id`, if it retains more than the spare space
-    /// and its checkpoint fits.
+    /// Returns the shard with the oldest entry of `log_id`, if it retains more than the spare space.
+    /// The log shrinks only to the next shard's oldest entry, so the checkpoints of some number of the
+    /// oldest shards must fit together, and free more than they write.
     fn select_early_checkpoint(&self, disk: &DiskMonitor, log_id: LogId) -> Option<RaftGroupId> {
         let log = self.get_log(log_id).filter(|_| log_id != LogId::Metadata)?;
-        let (&group, replica) = (self.range(log_id.groups()))
-            .filter(|(_, replica)| replica.is_active() || replica.consensus.is_paused)
-            .max_by_key(|(_, replica)| replica.get_retained_bytes(log))?;
-        let backlog_bytes = replica.progress.backlog_bytes;
-        // Truncation keeps a tail of `segment_bytes`, so a log below twice that frees no segment yet.
-        // Above the reserve, its checkpoints would only take the space of the next epoch.
-        let min_log_bytes = log.segment_bytes() * if disk.is_low() { 1 } else { 2 };
-        let min_bytes = (disk.get_spare_bytes().max(min_log_bytes)).max(backlog_bytes);
-        let is_due = replica.get_retained_bytes(log) > min_bytes
-            && disk.has_checkpoint_space(replica.get_applied_bytes() + backlog_bytes);
-        is_due.then_some(group)
+        let replicas = (self.range(log_id.groups()))
+            .filter(|(_, replica)| replica.is_active() || replica.consensus.is_paused);
+        let mut replicas =
+            Vec::from_iter(replicas.map(|(_, replica)| (replica.get_retained_bytes(log), replica)));
+        replicas.sort_by_key(|&(retained_bytes, _)| Reverse(retained_bytes));
+        let &(log_bytes, oldest) = replicas.first()?;
+        // Truncation keeps a tail of one segment, and frees only whole ones.
+        let segment_bytes = log.segment_bytes();
+        let mut written_bytes = 0;
+        let is_due = log_bytes > disk.get_spare_bytes()
+            && replicas.iter().enumerate().any(|(index, (_, replica))| {
+                written_bytes += replica.estimate_checkpoint_bytes();
+                let next_bytes = replicas.get(index + 1).map_or(0, |next| next.0);
+                let freed_bytes = log_bytes.saturating_sub(next_bytes.max(segment_bytes));
+                freed_bytes > written_bytes.max(segment_bytes)
+                    && disk.has_checkpoint_space(written_bytes)
+            });
+        is_due.then_some(oldest.group)
     }
 
     /// Returns whether the follower of `group` has space for more of the log that it has missed,

@@ -1,5 +1,7 @@
 //! The result of one scan: a ranking and the totals that its figures depend on.
 
+mod orders;
+
 use std::time::Instant;
 
 use asterism_cluster_api::EpochState;
@@ -7,23 +9,23 @@ use asterism_protocol::Mode;
 use asterism_shard::row_key;
 use futures::executor::block_on;
 
-use super::cache::CacheKey;
+use super::group::SelectionGroup;
 use super::population::Population;
 use super::row_sum::DepthSet;
 use super::{Ranking, RowSum, Selection, SnapshotVersion};
 use crate::TokenScope;
 use crate::delta_barrier::wait_for_ancestors;
 use crate::documents::{
-    Absence, ClientBounds, Constancy, Counts, EpochSummary, Figures, Finality, Matching,
-    MetricReports,
+    Absence, AnsweringOrder, ClientBounds, Constancy, Counts, EpochSummary, Figures, Finality,
+    Matching, MetricReports,
 };
 use crate::error::QueryError;
 use crate::figures::FigureContext;
-use crate::scan::sum_rows;
+use crate::scan::{HiddenPatterns, sum_rows};
 use crate::source::MetricSource;
 
 pub struct Snapshot {
-    pub(super) key: CacheKey,
+    selection: Selection,
     pub(super) scan_start: Instant,
     /// The epoch before the scan.
     pub summary: EpochSummary,
@@ -36,6 +38,9 @@ pub struct Snapshot {
     pub metric_reports: Option<MetricReports>,
     /// Only if the bounds of a sum depend on a declaration of constant attributes.
     pub constancy: Option<Constancy>,
+    pub has_hidden_rows: bool,
+    /// Only if the ranking is from a further attribute order.
+    pub order: Option<AnsweringOrder>,
     /// The rows that best bound the clients of the whole selection.
     population_rows: RowSum,
     context: FigureContext,
@@ -44,57 +49,92 @@ pub struct Snapshot {
     version: SnapshotVersion,
 }
 
+/// What to scan in one attribute order.
+#[derive(Clone, Copy)]
+pub(super) struct ScanRequest<'a> {
+    pub source: &'a MetricSource,
+    pub selections: &'a [Selection],
+    pub constants: DepthSet,
+    pub max_bytes: usize,
+}
+
+/// What the scans have found for one selection.
+struct ScanResult<'a> {
+    selection: &'a Selection,
+    scan_start: Instant,
+    ranking: Ranking,
+    population: Option<Population>,
+    /// Whether the totals that are read afterwards include every scanned report.
+    is_parent_current: bool,
+}
+
 impl Snapshot {
-    pub(super) fn build(
-        source: &MetricSource,
-        key: CacheKey,
-        max_bytes: usize,
-    ) -> Result<Self, QueryError> {
-        let mut snapshot = Self::scan(source, key.clone(), key.constants, max_bytes)?;
-        let depths = key.selection.prefix.len() + 1..=key.selection.get_row_depth();
+    fn scan_with_constancy(request: ScanRequest<'_>) -> Result<Vec<Self>, QueryError> {
+        let snapshots = Self::scan(request)?.into_iter();
+        snapshots.map(|own| own.check_constancy(request)).collect()
+    }
+
+    /// Scans again without the constant attributes, if the counts contradict them.
+    fn check_constancy(mut self, request: ScanRequest<'_>) -> Result<Self, QueryError> {
+        let metric = request.source.metric();
+        let depths = self.selection.prefix.len() + 1..=self.selection.get_row_depth();
         let attributes = Vec::from_iter(
-            (depths.filter(|&depth| key.constants.contains(depth)))
-                .map(|depth| source.metric().attributes()[depth - 1].name.clone()),
+            (depths.filter(|&depth| request.constants.contains(depth)))
+                .map(|depth| metric.attributes()[depth - 1].name.clone()),
         );
-        if attributes.is_empty() || source.metric().mode() != Mode::AllValues {
-            return Ok(snapshot);
+        if attributes.is_empty() || metric.mode() != Mode::AllValues {
+            return Ok(self);
         }
         // Rows without a common client cannot have more clients than the row or bound that covers them.
-        let min_clients = snapshot
-            .ranking
-            .total
-            .min_clients
-            .max(snapshot.population_rows.min_clients);
-        let is_contradicted = snapshot.summary.finality() != Finality::Incomplete
-            && snapshot.is_final()
-            && snapshot
-                .context
-                .max_clients
-                .is_some_and(|max| min_clients > max);
+        let min_clients = (self.ranking.total.min_clients).max(self.population_rows.min_clients);
+        let is_contradicted = self.summary.finality() != Finality::Incomplete
+            && self.is_final()
+            && (self.context.max_clients).is_some_and(|max| min_clients > max);
         if is_contradicted {
-            snapshot = Self::scan(source, key, DepthSet::default(), max_bytes)?;
+            let mut snapshots = Self::scan(ScanRequest {
+                selections: std::slice::from_ref(&self.selection),
+                constants: DepthSet::default(),
+                ..request
+            })?;
+            self = snapshots.remove(0);
         }
-        snapshot.constancy = Some(Constancy {
+        self.constancy = Some(Constancy {
             attributes,
             is_contradicted,
         });
-        Ok(snapshot)
+        Ok(self)
     }
 
-    fn scan(
-        source: &MetricSource,
-        key: CacheKey,
-        constants: DepthSet,
-        max_bytes: usize,
-    ) -> Result<Self, QueryError> {
-        let (scan_start, summary) = (Instant::now(), source.epoch.summary);
-        let ranking = Ranking::build(source, &key.selection, constants, max_bytes)?;
-        let population = Population::scan(source, &key.selection, constants)?;
-        let Selection {
-            prefix, filters, ..
-        } = &key.selection;
-        let depth = &key.selection.get_row_depth();
-        let is_parent_current = block_on(wait_for_ancestors(source, *depth));
+    fn scan(request: ScanRequest<'_>) -> Result<Vec<Self>, QueryError> {
+        let (source, constants, scan_start) = (request.source, request.constants, Instant::now());
+        let mut scans = Vec::new();
+        for group in SelectionGroup::partition(request.selections) {
+            let rankings = Ranking::build(source, &group, constants, request.max_bytes)?;
+            let mut populations = Population::scan(source, &group, constants)?.into_iter();
+            scans.extend(rankings.into_iter().map(|own| (own, populations.next())));
+        }
+        let depths = request.selections.iter().map(Selection::get_row_depth);
+        let is_parent_current = block_on(wait_for_ancestors(source, depths.fold(1, usize::max)));
+        let results = (request.selections.iter().zip(scans)).map(|(selection, scan)| ScanResult {
+            selection,
+            scan_start,
+            ranking: scan.0,
+            population: scan.1,
+            is_parent_current,
+        });
+        results.map(|own| Self::read_totals(source, own)).collect()
+    }
+
+    fn read_totals(source: &MetricSource, result: ScanResult<'_>) -> Result<Self, QueryError> {
+        let ScanResult {
+            selection,
+            scan_start,
+            ranking,
+            population,
+            is_parent_current,
+        } = result;
+        let (prefix, filters) = (&selection.prefix, &selection.filters);
+        let (summary, depth) = (source.epoch.summary, &selection.get_row_depth());
         let sum_depth = |depth| {
             let keys = row_key::build_descendant_range(source.metric_index, depth, prefix);
             sum_rows(&source.epoch, keys)
@@ -133,7 +173,7 @@ impl Snapshot {
             Some(population) => parent_reports.map(|bounds| population.bound_reports(bounds)),
             None => parent_reports,
         };
-        let is_summed = !key.selection.selects_children();
+        let is_summed = !selection.selects_children();
         let mut context = FigureContext::new(
             source,
             *depth,
@@ -171,17 +211,24 @@ impl Snapshot {
             metric_reports,
             context.get_max_report_count(),
         );
+        let patterns = HiddenPatterns::collect(&source.epoch, source.metric_index);
+        let shown_prefix = parent.map(|_| &prefix[..]);
+        let has_hidden_rows = patterns.may_hide_rows(shown_prefix, *depth);
         Ok(Self {
+            has_hidden_rows,
+            order: None,
             version: SnapshotVersion::new(revealed.clients, &totals),
-            absence: context.classify_absence(is_collected, source.has_hidden_rows(prefix, *depth)),
+            absence: context.classify_absence(is_collected, has_hidden_rows),
             constancy: None,
             population_rows,
             depends_on_other_metrics,
             parent: parent.map(|counts| parent_context.compute_figures(counts)),
-            parent_absence: parent_context
-                .classify_absence(is_collected, source.has_hidden_rows(prefix, prefix.len())),
+            parent_absence: parent_context.classify_absence(
+                is_collected,
+                patterns.may_hide_rows(shown_prefix, prefix.len()),
+            ),
             metric_reports: metric_reports.filter(|_| prefix.is_empty() && filters.is_empty()),
-            key,
+            selection: selection.clone(),
             scan_start,
             summary,
             ranking,
@@ -208,10 +255,7 @@ impl Snapshot {
                 .max(self.ranking.total.min_clients),
             false => self.population_rows.counts.clients,
         };
-        if let Some(parent) = self
-            .parent
-            .filter(|_| self.key.selection.filters.is_empty())
-        {
+        if let Some(parent) = self.parent.filter(|_| self.selection.filters.is_empty()) {
             min = parent.counts.clients;
         }
         ClientBounds {
@@ -239,14 +283,12 @@ impl Snapshot {
     }
 
     pub fn selection(&self) -> &Selection {
-        &self.key.selection
+        &self.selection
     }
 
     /// Returns the parent minus the ranking, unless either may lack reports.
     pub fn compute_sealed_remainder(&self) -> Option<Counts> {
-        let parent = self
-            .parent
-            .filter(|_| self.key.selection.filters.is_empty());
+        let parent = self.parent.filter(|_| self.selection.filters.is_empty());
         let parent = self.context.get_max_report_count().and(parent)?.counts;
         let revealed = self.ranking.total.counts;
         let reports = parent.reports.saturating_sub(revealed.reports);
