@@ -22,6 +22,7 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 - [The order of the AVX2 ladder step](ladder-schedule.md)
 - [Anonymous session tokens](enrollment.md)
 - [One share per credential](credential-shares.md)
+- [Session tokens and attribute orders are withdrawn](withdrawn-features.md)
 
 ## Clients
 

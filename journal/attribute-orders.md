@@ -1,5 +1,7 @@
 # Several attribute orders
 
+This feature is [withdrawn](withdrawn-features.md). Commit `bdba765a` has its code.
+
 ## Problem
 
 An attribute is revealed only inside all earlier ones. In a model of 40 million clients with 240 segments between the country and a feature, a true adoption of 2.0%

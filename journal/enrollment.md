@@ -1,10 +1,11 @@
 # Anonymous session tokens
 
+This feature is [withdrawn](withdrawn-features.md). Commit `bdba765a` has its code.
+
 ## Problem
 
 The threshold counts clients, but anyone can be any number of them. One address may send 8.6 million envelopes a day and evaluate guesses at 10 per second after a burst of 262,144, and
 a party with many addresses multiplies both. The goal was a quota per enrollment that holds on all relays together, links nothing, and adds at most 110 µs and 300 B to a session.
-[Enrollment](../docs/enrollment.md) describes the result.
 
 ## The library
 

@@ -107,12 +107,6 @@ impl Client {
         self.worker.queue_enabled(is_enabled)
     }
 
-    /// Supplies the JWT with which the client gets its session tokens from the issuer. It is not stored,
-    /// so call this at each start, and again before the JWT expires.
-    pub fn set_enrollment_credential(&self, credential: String) -> Result<()> {
-        self.worker.queue_credential(credential)
-    }
-
     /// Returns once all earlier calls are on disk. Call it when the application leaves the foreground.
     pub async fn save(&self) -> Result<()> {
         self.worker.save().await

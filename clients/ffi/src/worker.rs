@@ -58,8 +58,6 @@ struct Worker {
     runtime: Runtime,
     opened: Option<(Arc<native::Client>, Recorder)>,
     failed_open_time: Option<Instant>,
-    /// The enrollment credential, until the client is open.
-    credential: Option<String>,
     /// The first failure of a queued call since the last save.
     call_error: Option<ClientError>,
 }
@@ -85,7 +83,6 @@ impl WorkerHandle {
             runtime,
             opened: None,
             failed_open_time: None,
-            credential: None,
             call_error: None,
         };
         let builder = thread::Builder::new().name("asterism-worker".into());
@@ -106,12 +103,6 @@ impl WorkerHandle {
     pub fn queue_enabled(&self, is_enabled: bool) -> Result<()> {
         self.check_running()?;
         let task = move |worker: &mut Worker| worker.set_enabled(is_enabled);
-        self.queue.send(Message::Run(Box::new(task)))
-    }
-
-    pub fn queue_credential(&self, credential: String) -> Result<()> {
-        self.check_running()?;
-        let task = move |worker: &mut Worker| worker.set_credential(credential);
         self.queue.send(Message::Run(Box::new(task)))
     }
 
@@ -271,9 +262,6 @@ impl Worker {
         if let Some(is_enabled) = self.settings.is_enabled {
             self.set_enabled(is_enabled);
         }
-        if let Some(credential) = self.credential.take() {
-            self.set_credential(credential);
-        }
         if self.settings.sends_automatically {
             let sender = client.clone();
             self.runtime.spawn(async move { sender.run().await });
@@ -301,15 +289,6 @@ impl Worker {
             (Some((client, _)), true) => self.handle_call_result(client.enable()),
             (Some((client, _)), false) => self.handle_call_result(client.disable()),
             (None, _) => _ = self.open(),
-        }
-    }
-
-    fn set_credential(&mut self, credential: String) {
-        match &self.opened {
-            Some((client, _)) => {
-                self.handle_call_result(client.set_enrollment_credential(&credential))
-            }
-            None => self.credential = Some(credential),
         }
     }
 

@@ -57,7 +57,7 @@ def _convert_errors(function: Callable[_Parameters, _Result]) -> Callable[_Param
 class Client:
     """Records the measurements of one user profile, and delivers them in the background.
 
-    Any thread may call any method. `record`, `add`, `set` and the setters never wait. The other
+    Any thread may call any method. `record`, `add`, `set` and `set_enabled` never wait. The other
     methods do, so a coroutine calls them through `asyncio.to_thread`. The client runs until
     `shutdown`, the end of its `with` block, or the interpreter's exit.
     """
@@ -121,11 +121,6 @@ class Client:
     def set_enabled(self, is_enabled: bool) -> None:
         """The opt-out. False erases every value, report and secret, and stops collection."""
         self._native.set_enabled(is_enabled)
-
-    @_convert_errors
-    def set_enrollment_credential(self, credential: str) -> None:
-        """Supplies the JWT with which the client gets its session tokens. It is not stored."""
-        self._native.set_enrollment_credential(credential)
 
     @_convert_errors
     def save(self) -> None:

@@ -3,9 +3,7 @@
 import { resolveConfig, type ClientOptions, type Config } from "./config.js";
 import { ClientError } from "./errors.js";
 import { listPending, listSent, type ListedMeasurement } from "./history.js";
-import { matchOrder } from "./orders.js";
 import type { Metric, MetricDefinition } from "./protocol/metric.js";
-import { MAX_CREDENTIAL_BYTES } from "./protocol/token.js";
 import { encodeAdd, encodeRecord, encodeSet, type Recording } from "./recording.js";
 import { Sender, type Progress } from "./sender.js";
 import type { State } from "./state.js";
@@ -117,21 +115,6 @@ export class Client {
     return this.changeState((state) => state.enable());
   }
 
-  /**
-   * Supplies the JWT with which the client gets its session tokens from the issuer. It is not stored,
-   * so call this at each start, and again before the JWT expires. Without `issuerUrl` it is ignored.
-   */
-  setEnrollmentCredential(credential: string): void {
-    const { length } = new TextEncoder().encode(credential);
-    if (length > MAX_CREDENTIAL_BYTES)
-      throw new ClientError(
-        "config",
-        `the enrollment credential has ${length} bytes, expected at most ${MAX_CREDENTIAL_BYTES}`,
-      );
-    this.sender.setCredential(credential.trim());
-    this.wakeLoops();
-  }
-
   async isEnabled(): Promise<boolean> {
     return (await this.stored.readState()).isEnabled();
   }
@@ -176,10 +159,8 @@ export class Client {
   }
 
   private findMetric(metricName: string): Metric {
-    const metrics = [...this.config.metricsById.values()];
-    const metric = metrics.find(({ name }) => name === metricName);
-    // A further order gets its measurements from its metric.
-    if (metric && !metrics.some((other) => matchOrder(other, metric))) return metric;
+    const metric = [...this.config.metricsById.values()].find(({ name }) => name === metricName);
+    if (metric) return metric;
     throw new ClientError("unknown_metric", `metric ${metricName} is not in options.metrics`);
   }
 

@@ -7,7 +7,6 @@ import { hashParts } from "./protocol/encoding.js";
 import { DEFAULT_THRESHOLD, Metric, type MetricDefinition } from "./protocol/metric.js";
 import {
   createSchedules,
-  SLOTS_PER_EPOCH,
   type NamedScheduleDefinition,
   type Schedule,
   type ScheduleDefinition,
@@ -63,13 +62,6 @@ export interface ClientOptions {
   holdUntilKeyDestroyed?: boolean;
   /** Limit on the undelivered measurements of each metric. Default: 4096. */
   maxPendingCount?: number;
-  /** The base URL of the issuer of session tokens. It needs `relayUrls`. */
-  issuerUrl?: string;
-  /**
-   * An issuance and the use of a token are a random time up to this apart, so that their times do not
-   * link them. At most a 168th of an epoch applies, which is the default: an hour.
-   */
-  maxTokenDelayMs?: number;
   /** Receives each delivery failure, whether the step is retried or the report is dropped. */
   onError?: (error: ClientError) => void;
   /** Receives each measurement that the client gives up. `disable` does not call it. */
@@ -103,7 +95,6 @@ type DestinationOptions = Pick<
   | "verificationKey"
   | "standbyVerificationKeys"
   | "collectorUrls"
-  | "issuerUrl"
 >;
 
 export interface RelaySettings {
@@ -111,7 +102,6 @@ export interface RelaySettings {
   fallbackRelayCount: number;
   /** Hexadecimal, in the order in which they replace each other. */
   verificationKeys: string[];
-  issuerUrl?: string;
 }
 
 export type Config = Required<
@@ -162,8 +152,6 @@ export function resolveConfig(options: ClientOptions): Config {
     maxSendDelayMs = 600_000,
     holdUntilKeyDestroyed = false,
     maxPendingCount = 4096,
-    issuerUrl,
-    maxTokenDelayMs = 2 ** 32 - 1,
     onError = () => undefined,
     onDrop = () => undefined,
     readUnixMs = () => Date.now(),
@@ -208,7 +196,6 @@ export function resolveConfig(options: ClientOptions): Config {
       verificationKey,
       standbyVerificationKeys,
       collectorUrls,
-      issuerUrl,
     }),
     randomnessUrls: validateList("randomnessUrls", randomnessUrls).map((url) =>
       validateUrl("randomnessUrls", url),
@@ -224,10 +211,6 @@ export function resolveConfig(options: ClientOptions): Config {
     budgetKey: `${sessionSchedule.numbering} ${bytesToHex(metricsDigest.subarray(0, 8))}`,
     instanceId: drawInteger(2 ** 31),
     maxPendingCount: validateInteger("maxPendingCount", maxPendingCount, 1),
-    maxTokenDelayMs: Math.min(
-      validateInteger("maxTokenDelayMs", maxTokenDelayMs, 0),
-      schedules[0].maxLengthMs / SLOTS_PER_EPOCH,
-    ),
     store,
     transport,
     holdUntilKeyDestroyed,
@@ -264,7 +247,6 @@ function resolveDestination({
   verificationKey,
   standbyVerificationKeys = [],
   collectorUrls,
-  issuerUrl,
 }: DestinationOptions): Config["destination"] {
   if (collectorUrls === undefined) {
     const urls = validateList("relayUrls", relayUrls);
@@ -276,7 +258,6 @@ function resolveDestination({
         0,
         urls.length - 1,
       ),
-      issuerUrl: issuerUrl === undefined ? undefined : validateRelayUrl("issuerUrl", issuerUrl),
       verificationKeys: [
         validateVerificationKey("verificationKey", verificationKey),
         ...standbyVerificationKeys.map((key) =>
@@ -287,7 +268,6 @@ function resolveDestination({
   }
   if (relayUrls !== undefined || verificationKey !== undefined)
     throw new ClientError("config", "collectorUrls excludes relayUrls and verificationKey");
-  if (issuerUrl !== undefined) throw new ClientError("config", "collectorUrls excludes issuerUrl");
   return {
     collectorUrls: validateList("collectorUrls", collectorUrls).map((url) =>
       validateUrl("collectorUrls", url),

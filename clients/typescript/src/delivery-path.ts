@@ -1,6 +1,5 @@
 /** What differs between uploads to a mixing relay and single reports to a collector. */
 
-import type { TokenMode } from "./protocol/configuration.js";
 import type { Exchange } from "./requests.js";
 import type { TimeBounds } from "./single-values.js";
 import type { EpochKey, MetricList } from "./state-data.js";
@@ -22,8 +21,6 @@ export interface Announcement extends AnnouncedEpoch {
   namedEpochs?: AnnouncedEpoch[];
   standbyKey?: string;
   metricList?: MetricList;
-  /** From the relay, and not signed. */
-  tokenMode?: TokenMode;
 }
 
 /** Returns the current epoch of each schedule, at the index of its ID. */
@@ -42,8 +39,8 @@ export interface Pass {
 }
 
 export interface DeliveryPath {
-  /** The epoch of the latest announcement allows no further session, or the session lacks a token. */
-  readonly mustWait?: boolean;
+  /** The epoch of the latest announcement allows no further session. */
+  readonly exceedsBudget?: boolean;
   /** Returns the time before which a pass must do nothing, and forgets what a pass must not reuse. */
   startPass(nowMs: number, isFlushing: boolean): number | Promise<number>;
   fetchAnnouncement(): Promise<Announcement>;

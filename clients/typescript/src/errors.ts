@@ -15,7 +15,6 @@ export type ErrorCode =
   | "key_not_destroyed"
   | "signature"
   | "pin_violation"
-  | "no_token"
   | "oprf";
 
 /** A failure of the client. Its message never contains a measured value or a secret. */

@@ -15,24 +15,14 @@ import {
 export const Status = {
   ok: 200,
   accepted: 204,
-  forbidden: 403,
-  conflict: 409,
   gone: 410,
 } as const;
 const MAX_DETAIL_CHARACTERS = 300;
 
 export type JsonObject = Record<string, unknown>;
 
-/** The session token of a request. */
-export interface Payment {
-  getToken(): string | undefined | Promise<string | undefined>;
-  /** The server has found it spent. */
-  discardToken(): void | Promise<void>;
-}
-
 export interface Exchange<T> {
   path: string;
-  payment?: Payment;
   /** Absent for a GET. */
   body?: Uint8Array | Promise<Uint8Array>;
   /** Default: 200. */
@@ -44,19 +34,15 @@ export async function sendExchange<T>(
   transport: Transport,
   service: Service,
   baseUrl: string,
-  { path, payment, body, expectedStatus = Status.ok, decodeBody }: Exchange<T>,
+  { path, body, expectedStatus = Status.ok, decodeBody }: Exchange<T>,
   signal?: AbortSignal,
 ): Promise<T> {
   const url = baseUrl.replace(/\/+$/, "") + path;
   try {
-    // `url` stays without it, for the error messages.
-    const token = payment && (await payment.getToken());
-    const query = token === undefined ? "" : `${path.includes("?") ? "&" : "?"}token=${token}`;
-    const request = buildRequest(url + query, body instanceof Promise ? await body : body, signal);
+    const request = buildRequest(url, body instanceof Promise ? await body : body, signal);
     const response = await transport.sendRequest(request, service);
     const content = await readBody(response);
     if (response.status === expectedStatus) return await decodeBody(content);
-    if (response.status === Status.conflict) await payment?.discardToken();
     const { detail, type, epoch } = parseProblem(content);
     throw new StatusError(
       `${url} answered ${response.status}: ${detail ?? "no problem document"}`,

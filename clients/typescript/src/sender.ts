@@ -12,7 +12,6 @@ import { resetBackoffs } from "./entry-timers.js";
 import { ClientError, hasStatus } from "./errors.js";
 import { fetchFirstEpochWithKey } from "./key-destruction.js";
 import { deliverDuring } from "./overtaking.js";
-import { Issuance } from "./relay/issuance.js";
 import { RelayPath } from "./relay/path.js";
 import { prepareEvaluation, Status } from "./requests.js";
 import type { Entry, EpochKey } from "./state-data.js";
@@ -24,8 +23,6 @@ import { Timers, type Step } from "./timers.js";
 const MAX_BATCH_SIZE = 128;
 /** It is blinded, and its output is discarded. */
 const PADDING_INPUT = new Uint8Array(1);
-/** An issuance stays due while the store cannot be written. */
-const MIN_ISSUANCE_DELAY_MS = 250;
 
 /** The outcome of `Client.processPending`. */
 export interface Progress {
@@ -40,7 +37,6 @@ export interface Progress {
 export class Sender {
   private readonly timers: Timers;
   private readonly path: DeliveryPath;
-  private readonly issuance?: Issuance;
   private hasNetworkChanged = false;
   /** They are not stored, so that one wrong announcement cannot end a metric for good. */
   private retiredMetricIds = new Set<string>();
@@ -51,40 +47,14 @@ export class Sender {
   ) {
     const { destination } = config;
     this.timers = new Timers(config);
-    if ("issuerUrl" in destination && destination.issuerUrl !== undefined)
-      this.issuance = new Issuance(
-        config,
-        destination.issuerUrl,
-        destination.verificationKeys,
-        stored,
-      );
     this.path =
       "relayUrls" in destination
-        ? new RelayPath(config, destination, stored, this.timers, this.issuance)
+        ? new RelayPath(config, destination, stored, this.timers)
         : new DirectPath(config, destination.collectorUrls, stored, this.timers);
   }
 
   /** Passes must not overlap. */
   async runPass(isFlushing: boolean, signal?: AbortSignal): Promise<Progress> {
-    const { issuance } = this;
-    if (!issuance) return this.runDelivery(isFlushing, signal);
-    // The delivery reports a store that fails.
-    await issuance.startIfDue(isFlushing).catch(() => undefined);
-    const progress = await this.runDelivery(isFlushing, signal);
-    const state = await this.stored.readState().catch(() => undefined);
-    const delayMs =
-      (state ? issuance.getDueMs(state, isFlushing) : Infinity) - this.config.readUnixMs();
-    return {
-      ...progress,
-      nextDelayMs: Math.min(progress.nextDelayMs, Math.max(MIN_ISSUANCE_DELAY_MS, delayMs)),
-    };
-  }
-
-  setCredential(credential: string): void {
-    if (this.issuance) this.issuance.credential = credential;
-  }
-
-  private async runDelivery(isFlushing: boolean, signal?: AbortSignal): Promise<Progress> {
     const progress: Progress = { acknowledgedCount: 0, nextDelayMs: 0 };
     const pass = this.createPass(progress, signal);
     // No pause or backoff of the network applies to this write.
@@ -185,19 +155,17 @@ export class Sender {
         totals = state.listPendingEntries().filter(({ isTotal }) => isTotal);
       });
     }
-    if (!announcement || this.path.mustWait) return;
+    if (!announcement || this.path.exceedsBudget) return;
     // Later measurements wait for the next pass, or continuous recording would postpone sending.
     const ids = this.selectRegisteredIds(
       pass,
       [...state.listPendingEntries(), ...totals],
       announcement,
     );
-    const [{ usedSchedules }, { metricIds }] = [this.config, announcement];
+    const { usedSchedules } = this.config;
     while (!pass.signal?.aborted && ids.size > 0) {
       const batches = await this.stored.updateState((state) =>
-        usedSchedules.map((schedule) =>
-          state.assignMeasurements(schedule, ids, metricIds, MAX_BATCH_SIZE),
-        ),
+        usedSchedules.map((schedule) => state.assignMeasurements(schedule, ids, MAX_BATCH_SIZE)),
       );
       // An evaluation's path names its schedule, so each schedule gets one, and all have the same size.
       const elementCount = Math.max(...batches.map((batch) => batch?.inputs.length ?? 0));
@@ -263,7 +231,7 @@ export class Sender {
   }
 
   private async decideSingleValues(announcement: Announcement): Promise<void> {
-    if (!this.path.fetchServiceTime || this.path.mustWait) return;
+    if (!this.path.fetchServiceTime || this.path.exceedsBudget) return;
     if (!(await this.stored.readState()).hasUndecidedSingleValue()) return;
     const timeMs = await this.path.fetchServiceTime(announcement);
     await this.stored.updateState((state) => {

@@ -2,7 +2,6 @@
 
 import type { ListVersion } from "./protocol/configuration.js";
 import type { DroppedMeasurement } from "./config.js";
-import type { TokenState } from "./relay/token-state.js";
 
 export interface StateData {
   /**
@@ -31,8 +30,6 @@ export interface StateData {
   metricLists?: Partial<Record<string, MetricList>>;
   /** By `Config.budgetKey`. Releases up to 0.3.0 had one for each `Schedule.numbering`. */
   sessionBudgets?: Partial<Record<string, SessionBudget>>;
-  /** By `issuerUrl`. */
-  tokens?: Partial<Record<string, TokenState>>;
   /** The drops of each update, by a random ID, until `onDrop` has received them. */
   unreportedDrops?: Record<string, DroppedMeasurement[]>;
   /** Set from the write that replaces a lost state until `onError` has received `state_lost`. */
@@ -144,8 +141,6 @@ export interface Entry {
   isRedundant?: true;
   /** It is a total of the epoch before `recordedEpoch`, and counts in no other. */
   isTotal?: true;
-  /** The metric's further orders have a copy, whose ID starts with this one's. */
-  isCopied?: true;
   /** Empty once the entry is sealed. */
   values: string[];
   /** Set when this epoch's randomness is cached for every prefix. Final once sealed. */

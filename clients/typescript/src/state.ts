@@ -10,7 +10,6 @@ import { findSchedule, type Config, type DroppedMeasurement, type DropReason } f
 import { listAnnouncedEpochs, type AnnouncedEpoch, type Announcement } from "./delivery-path.js";
 import { ClientError } from "./errors.js";
 import { countEntries } from "./history.js";
-import { copyToOrders, getOriginalId } from "./orders.js";
 import { PresealedReports } from "./presealing.js";
 import { hashParts } from "./protocol/encoding.js";
 import type { Metric } from "./protocol/metric.js";
@@ -28,7 +27,6 @@ import {
   observeSession,
   type LaterWindows,
 } from "./relay/session-budget.js";
-import { createTokenState, type TokenState } from "./relay/token-state.js";
 import { checkAge, checkRestoredTime, type TimeBounds } from "./single-values.js";
 import type {
   Entry,
@@ -89,7 +87,6 @@ export class State {
     delete this.data.aggregates;
     delete this.data.metricLists;
     delete this.data.sessionBudgets;
-    delete this.data.tokens;
     delete this.data.unreportedDrops;
     for (const epochs of Object.values(this.data.epochsByNumbering)) {
       epochs?.splice(0, epochs.length - 1);
@@ -143,9 +140,7 @@ export class State {
   }
 
   removeUnsealedEntries(ids: ReadonlySet<string>): void {
-    this.data.entries = this.data.entries.filter(
-      (entry) => isSealed(entry) || !(ids.has(entry.id) || ids.has(getOriginalId(entry))),
-    );
+    this.data.entries = this.data.entries.filter((entry) => isSealed(entry) || !ids.has(entry.id));
   }
 
   /** Excludes the entries that only a client with other metrics or another schedule can send. */
@@ -416,22 +411,6 @@ export class State {
     return upload;
   }
 
-  /** Without an issuer or after an opt-out, changes to the result are not stored. */
-  getTokens(): TokenState {
-    const { destination } = this.config;
-    const url = "issuerUrl" in destination ? destination.issuerUrl : undefined;
-    if (url === undefined || !this.isEnabled()) return createTokenState();
-    return ((this.data.tokens ??= {})[url] ??= createTokenState());
-  }
-
-  /** Returns whether the next session may repeat an upload that already has its token. */
-  canResumePaidUpload(): boolean {
-    const carriers = this.getCarriers();
-    const canResume = ({ unansweredUpload, epoch = 0 }: Entry) =>
-      unansweredUpload && !this.findEpoch(carriers.get(epoch) ?? epoch)?.hasResumedUpload;
-    return this.getTokens().uploads.length > 0 && this.listPendingEntries().some(canResume);
-  }
-
   findEntry(id: string): Entry | undefined {
     return this.data.entries.find((entry) => entry.id === id);
   }
@@ -443,12 +422,10 @@ export class State {
   /**
    * Assigns those of the measurements `ids` whose randomness is cached to the current epoch of
    * `schedule`. Returns up to `maxCount` inputs that the others lack, taken from each metric in turn.
-   * Copies the measurements to the further orders among `registeredIds`, and adds the copies to `ids`.
    */
   assignMeasurements(
     schedule: Schedule,
     ids: Set<string>,
-    registeredIds: ReadonlySet<string>,
     maxCount: number,
   ): { key: EpochKey; inputs: Uint8Array[] } | undefined {
     const current = this.getEpochs(schedule.numbering).at(-1);
@@ -463,11 +440,6 @@ export class State {
         ({ epoch, id, metricId }) =>
           epoch === undefined && ids.has(id) && !undecidedIds.has(metricId),
       );
-    this.discardExcludedEntries(listCandidates(), epoch, secrets);
-    for (const copy of copyToOrders(listCandidates(), this.config.metricsById, registeredIds)) {
-      this.data.entries.push(copy);
-      ids.add(copy.id);
-    }
     this.discardExcludedEntries(listCandidates(), epoch, secrets);
     const missingInputs = new Map<string, Uint8Array>();
     for (const entry of interleaveMetrics(listCandidates())) {

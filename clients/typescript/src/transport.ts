@@ -16,7 +16,7 @@ export interface Transport {
 }
 
 /** Only a collector must not learn the client's address. A `relay` is a mixing relay. */
-export type Service = "collector" | "issuer" | "randomness" | "relay";
+export type Service = "collector" | "randomness" | "relay";
 
 /** Direct requests, without cookies, referrer, cache or redirects. */
 export class FetchTransport implements Transport {

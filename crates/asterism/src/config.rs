@@ -5,7 +5,6 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use asterism_cluster_api::{ClusterConfig, NodeId};
 use asterism_collector::CollectorConfig;
-use asterism_enrollment::IssuerConfig;
 use asterism_http::ListenerConfig;
 use asterism_query::OperatorConfig;
 use asterism_randomness::RandomnessConfig;
@@ -17,7 +16,7 @@ use toml::{Table, Value};
 use crate::input::{parse_toml, read_toml};
 use crate::terminal::format_list;
 
-/// The settings of one process. Exactly one of `node`, `randomness`, `relay` and `issuer` is present.
+/// The settings of one process. Exactly one of `node`, `randomness` and `relay` is present.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
@@ -35,7 +34,6 @@ pub struct Config {
     pub operator: Option<OperatorConfig>,
     pub randomness: Option<RandomnessConfig>,
     pub relay: Option<RelayConfig>,
-    pub issuer: Option<IssuerConfig>,
 }
 
 /// The identity of a node among its peers.
@@ -91,7 +89,6 @@ impl Default for Config {
             operator: None,
             randomness: None,
             relay: None,
-            issuer: None,
         }
     }
 }
@@ -120,8 +117,7 @@ impl Config {
             config.data_directory == self.data_directory
                 && config.node.is_none()
                 && config.randomness.is_none()
-                && config.relay.is_none()
-                && config.issuer.is_none(),
+                && config.relay.is_none(),
             "expected a key of [log], [cluster], [report_log], [collector] or [operator]"
         );
         Ok(config)
@@ -140,10 +136,6 @@ impl Config {
             listeners.extend(&relay.metrics_listener);
             listeners.extend(relay.mixing.iter().map(|mixing| &mixing.peer_listener));
         }
-        if let Some(issuer) = &self.issuer {
-            listeners.push(&issuer.listener);
-            listeners.extend(&issuer.metrics_listener);
-        }
         listeners.into_iter()
     }
 
@@ -152,11 +144,10 @@ impl Config {
             self.node.as_ref().map(|_| "[node]"),
             self.randomness.as_ref().map(|_| "[randomness]"),
             self.relay.as_ref().map(|_| "[relay]"),
-            self.issuer.as_ref().map(|_| "[issuer]"),
         ];
         let roles: Vec<_> = roles.into_iter().flatten().collect();
         match roles.len() {
-            0 => bail!("expected one of the sections [node], [randomness], [relay] and [issuer]"),
+            0 => bail!("expected one of the sections [node], [randomness] and [relay]"),
             1 => {}
             _ => bail!(
                 "the sections {} belong to separate parties and need separate processes",
@@ -228,9 +219,6 @@ impl Config {
         }
         if let Some(relay) = &mut self.relay {
             relay.resolve_paths(base_directory);
-        }
-        if let Some(issuer) = &mut self.issuer {
-            issuer.resolve_paths(base_directory);
         }
     }
 }

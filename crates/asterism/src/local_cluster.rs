@@ -37,13 +37,12 @@ pub struct Process {
 }
 
 impl LocalCluster {
-    /// Starts one process for each node, randomness replica, relay and issuer in `directory`.
+    /// Starts one process for each node, randomness replica and relay in `directory`.
     pub fn start(directory: &Path) -> Result<Self> {
         let directories = [
             layout::list_replica_directories(directory)?,
             layout::list_node_directories(directory)?,
             layout::list_relay_directories(directory)?,
-            Vec::from_iter(layout::find_issuer_directory(directory)),
         ]
         .concat();
         ensure!(

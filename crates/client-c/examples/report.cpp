@@ -1,8 +1,6 @@
 // Reports one measurement, with libcurl for HTTP and a directory for the state.
 //
 //   report SETTINGS_FILE PROFILE_DIRECTORY METRIC VALUE...
-//
-// If the deployment has session tokens, the variable ENROLLMENT_CREDENTIAL has the client's JWT.
 
 #include <curl/curl.h>
 #include <fcntl.h>
@@ -11,7 +9,6 @@
 
 #include <algorithm>
 #include <chrono>
-#include <cstdlib>
 #include <filesystem>
 #include <fstream>
 #include <iostream>
@@ -220,8 +217,6 @@ int main(int argc, char** argv) try {
   CheckError(asterism_open(ToBytes(ReadFile(argv[1])), ToBytes(store.LoadState()),
                            store.HasSavedBefore(), &client));
   const std::unique_ptr<AsterismClient, decltype(&asterism_close)> owner(client, asterism_close);
-  if (const char* credential = std::getenv("ENROLLMENT_CREDENTIAL"))
-    CheckError(asterism_set_enrollment_credential(client, ToBytes(credential)));
   std::vector<AsterismBytes> values;
   std::transform(argv + 4, argv + argc, std::back_inserter(values), ToBytes);
   CheckError(asterism_record(client, ToBytes(argv[3]), values.data(), values.size(), ReadUnixMs()));

@@ -217,16 +217,6 @@ void asterism_free_list(char *list);
 void asterism_set_enabled(const struct AsterismClient *client,
                           bool is_enabled);
 
-// Supplies the JWT with which the client gets its session tokens from the issuer. It is not stored, so
-// call this at each start, and again before the JWT expires. Returns null, or an error for
-// `asterism_free_error`.
-//
-// # Safety
-//
-// `credential` is readable during the call.
-char *asterism_set_enrollment_credential(const struct AsterismClient *client,
-                                         struct AsterismBytes credential);
-
 // Returns whether collection is enabled, as it is for a new client.
 bool asterism_is_enabled(const struct AsterismClient *client);
 

@@ -485,27 +485,6 @@ pub extern "C" fn asterism_set_enabled(client: &AsterismClient, is_enabled: bool
     }
 }
 
-/// Supplies the JWT with which the client gets its session tokens from the issuer. It is not stored, so
-/// call this at each start, and again before the JWT expires. Returns null, or an error for
-/// `asterism_free_error`.
-///
-/// # Safety
-///
-/// `credential` is readable during the call.
-#[unsafe(no_mangle)]
-pub unsafe extern "C" fn asterism_set_enrollment_credential(
-    client: &AsterismClient,
-    credential: AsterismBytes,
-) -> *mut c_char {
-    // SAFETY: The caller guarantees the range.
-    let credential = unsafe { credential.as_slice() };
-    capture_error(|| {
-        let credential = str::from_utf8(credential).map_err(|_| "credential is not UTF-8")?;
-        let result = client.use_core(|core| core.set_enrollment_credential(credential));
-        Ok(result.unwrap_or(Ok(()))?)
-    })
-}
-
 /// Returns whether collection is enabled, as it is for a new client.
 #[unsafe(no_mangle)]
 pub extern "C" fn asterism_is_enabled(client: &AsterismClient) -> bool {

@@ -56,11 +56,6 @@ pub struct ClientConfig {
     pub hold_until_key_destroyed: bool,
     /// Limit on the measurements of each metric that wait for delivery. Default: 4096.
     pub max_pending_count: usize,
-    /// The base URL of the issuer of session tokens, for a client with mixing relays. Default: none.
-    pub issuer_url: Option<String>,
-    /// An issuance and the use of a token are a random time up to this apart, so that their times do
-    /// not link them. At most a 168th of an epoch applies, which is the default: an hour.
-    pub max_token_delay: Duration,
 }
 
 impl ClientConfig {
@@ -104,8 +99,6 @@ impl ClientConfig {
             max_send_delay: DEFAULT_MAX_SEND_DELAY,
             hold_until_key_destroyed: false,
             max_pending_count: 4096,
-            issuer_url: None,
-            max_token_delay: Duration::MAX,
         }
     }
 
@@ -126,12 +119,6 @@ impl ClientConfig {
         }
         for url in &self.relay_urls {
             check_relay_url("an entry of relay_urls", url)?;
-        }
-        if let Some(url) = &self.issuer_url {
-            check_relay_url("issuer_url", url)?;
-            if !self.has_relays() {
-                return refuse("issuer_url is set, but tokens need relay_urls".into());
-            }
         }
         for (key, urls) in [
             self.select_report_urls(),

@@ -29,13 +29,11 @@ struct Document {
     #[serde(default)]
     hold_until_key_destroyed: bool,
     max_pending_count: Option<usize>,
-    issuer_url: Option<String>,
-    max_token_delay_ms: Option<u64>,
 }
 
 impl ClientConfig {
     /// Parses the output of `asterism client-config`. It may also have `minimum_threshold`,
-    /// `max_send_delay_ms`, `hold_until_key_destroyed`, `max_pending_count` and `max_token_delay_ms`.
+    /// `max_send_delay_ms`, `hold_until_key_destroyed` and `max_pending_count`.
     pub fn from_json(json: impl AsRef<[u8]>) -> Result<Self> {
         let json = json.as_ref();
         let json = json.strip_prefix("\u{feff}".as_bytes()).unwrap_or(json);
@@ -58,9 +56,6 @@ impl ClientConfig {
             max_send_delay: max_send_delay.unwrap_or(defaults.max_send_delay),
             hold_until_key_destroyed: document.hold_until_key_destroyed,
             max_pending_count: (document.max_pending_count).unwrap_or(defaults.max_pending_count),
-            issuer_url: document.issuer_url,
-            max_token_delay: (document.max_token_delay_ms)
-                .map_or(defaults.max_token_delay, Duration::from_millis),
             ..defaults
         })
     }

@@ -109,22 +109,6 @@ pub enum ClientError {
     /// A relay served a configuration that is malformed, or not signed by `verification_key`.
     #[error("relay: {0}")]
     SignedConfiguration(#[from] ConfigurationError),
-    /// The issuer sent an invalid key or proof.
-    #[error("issuer: {0}")]
-    Token(#[from] asterism_token::TokenError),
-    /// The enrollment credential is too long.
-    #[error("the enrollment credential has {0} bytes, expected at most {max_bytes}", max_bytes = asterism_token::MAX_CREDENTIAL_BYTES)]
-    CredentialLength(usize),
-    /// The relays require session tokens. The measurements wait until the client has some.
-    #[error(
-        "the relay requires a session token, but the client has none of epoch {epoch}, because {cause}"
-    )]
-    NoToken {
-        /// The current epoch.
-        epoch: Epoch,
-        /// Why it has none.
-        cause: &'static str,
-    },
     /// The signed configuration has an unusable envelope key.
     #[error("upload: {0}")]
     Upload(#[from] UploadError),

@@ -11,8 +11,6 @@ pub enum Service {
     Collector,
     /// A randomness replica. It limits the rate by the client's address.
     Randomness,
-    /// The issuer of session tokens. It learns who the client is.
-    Issuer,
 }
 
 /// A request of the client.
@@ -27,12 +25,12 @@ pub struct HttpRequest {
 }
 
 impl HttpRequest {
-    /// Returns whether the request may share a connection with others. A relay, a replica and the
-    /// issuer know the client's address anyway, but a collector could link the client's reports.
+    /// Returns whether the request may share a connection with others. A relay and the randomness
+    /// service know the client's address anyway, but a collector could link the client's reports.
     pub fn may_share_connection(&self) -> bool {
         let url = self.url.split_once('?').map_or(&*self.url, |(url, _)| url);
         let relay_paths = [CONFIGURATION_PATH, "/evaluate", UPLOAD_PATH];
-        self.service != Service::Collector || relay_paths.iter().any(|path| url.ends_with(path))
+        self.service == Service::Randomness || relay_paths.iter().any(|path| url.ends_with(path))
     }
 }
 

@@ -82,8 +82,6 @@ impl Recording {
     pub(crate) fn encode<'a>(&self, metrics: &'a [Metric]) -> Result<EncodedRecording<'a>> {
         let name = &self.metric_name;
         let metric = metrics.iter().find(|metric| metric.name() == name);
-        // A further order gets its measurements from its metric.
-        let metric = metric.filter(|metric| metric.find_first_order(metrics).is_none());
         let metric = metric.ok_or_else(|| ClientError::UnknownMetric(name.clone()))?;
         let (values, number) = match (self.operation, metric.aggregate()) {
             (Operation::Record, None) | (Operation::Set, Some(Aggregate::Last)) => {

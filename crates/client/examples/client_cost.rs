@@ -151,7 +151,7 @@ impl Transport for Servers {
                 200,
                 encode_statuses(&vec![ReportStatus::Accepted; parse_batch(&body)?.count()]),
             ),
-            (_, Some(_)) => (204, Vec::new()),
+            (Service::Collector, Some(_)) => (204, Vec::new()),
         };
         *self.cpu_time.lock() += start.elapsed();
         Ok(HttpResponse {

@@ -236,12 +236,6 @@ impl Client {
         })
     }
 
-    /// Supplies the JWT with which the client gets its session tokens from the issuer. It is not stored,
-    /// so call this at each start, and again before the JWT expires.
-    pub fn set_enrollment_credential(&self, credential: &str) -> Result<()> {
-        self.update_core(|stored, _| stored.core.set_enrollment_credential(credential))
-    }
-
     /// Returns whether collection is enabled, as it is in a new store.
     pub fn is_enabled(&self) -> bool {
         self.stored.lock().core.is_enabled()

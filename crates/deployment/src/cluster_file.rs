@@ -33,9 +33,6 @@ pub struct ClusterFile {
     /// The equivalent of `public_relay_urls` for `randomness_urls`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub public_randomness_urls: Vec<String>,
-    /// The base URL of the issuer of session tokens.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub issuer_url: Option<String>,
     /// The cluster's schedule. A file of release 0.3.0 or earlier lacks it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub epochs: Option<EpochSchedule>,
@@ -62,9 +59,6 @@ pub struct ClusterFile {
     /// The equivalent of `ca_certificate` for the relays.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub relay_ca_certificate: Option<String>,
-    /// A copy of `ca_certificate` that clients ship with, unless the issuer has a public certificate.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub issuer_ca_certificate: Option<String>,
 }
 
 /// One of the URL lists of a [`ClusterFile`].

@@ -92,7 +92,7 @@ impl EpochConfiguration {
         let mut signatures = Vec::new();
         for has_summary in summary_flags {
             let message = parts.build_message(has_summary.then(|| ListSummary::compute(list)));
-            signatures.extend(keys.iter().map(|key| key.sign_message(&message)));
+            signatures.extend(keys.iter().map(|key| key.0.sign(&message).to_bytes()));
         }
         parts.signatures = &signatures;
         [&parts.encode_head(), list].concat()
@@ -234,7 +234,8 @@ impl<'a> SignedParts<'a> {
         summary: Option<ListSummary>,
     ) -> Result<(), ConfigurationError> {
         let message = self.build_message(summary);
-        let is_valid = |signature| key.verify_message(&message, signature);
+        let is_valid =
+            |bytes| (key.0.verify_strict(&message, &Signature::from_bytes(bytes))).is_ok();
         (self.signatures.iter().any(is_valid))
             .then_some(())
             .ok_or(ConfigurationError::Signature)
@@ -272,27 +273,12 @@ impl SigningKey {
     pub fn to_verification_key(&self) -> VerificationKey {
         VerificationKey(self.0.verifying_key())
     }
-
-    /// Signs `message`, which must start with a context string that no other kind of message has.
-    pub fn sign_message(&self, message: &[u8]) -> [u8; Signature::BYTE_SIZE] {
-        self.0.sign(message).to_bytes()
-    }
 }
 
 /// The public Ed25519 key that ships in a client. Its text form is 64 hexadecimal digits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct VerificationKey(ed25519_dalek::VerifyingKey);
-
-impl VerificationKey {
-    /// Returns whether `signature` is this key's signature of `message`.
-    pub fn verify_message(&self, message: &[u8], signature: &[u8; Signature::BYTE_SIZE]) -> bool {
-        (self
-            .0
-            .verify_strict(message, &Signature::from_bytes(signature)))
-        .is_ok()
-    }
-}
 
 impl FromStr for VerificationKey {
     type Err = ConfigurationError;

@@ -21,8 +21,6 @@ const FEATURES_VERSION: u8 = 2;
 const SUMMARY_VERSION: u8 = 3;
 const FORWARDING_FLAG: u8 = 1;
 const SUMMARY_FLAG: u8 = 2;
-const ACCEPTED_TOKENS_FLAG: u8 = 4;
-const REQUIRED_TOKENS_FLAG: u8 = 8;
 /// A list up to this size costs less than a client's second request would.
 const MAX_INLINE_LIST_BYTES: usize = 256;
 
@@ -31,10 +29,6 @@ const MAX_INLINE_LIST_BYTES: usize = 256;
 pub struct RelayFeatures {
     /// The relay forwards evaluations to the randomness service.
     pub forwards_evaluations: bool,
-    /// It charges a request that has a session token to that token.
-    pub accepts_tokens: bool,
-    /// It refuses any other request.
-    pub requires_tokens: bool,
 }
 
 impl RelayFeatures {
@@ -53,16 +47,12 @@ impl RelayFeatures {
     }
 
     fn encode_flags(self) -> u8 {
-        (u8::from(self.forwards_evaluations) * FORWARDING_FLAG)
-            | (u8::from(self.accepts_tokens) * ACCEPTED_TOKENS_FLAG)
-            | (u8::from(self.requires_tokens) * REQUIRED_TOKENS_FLAG)
+        u8::from(self.forwards_evaluations) * FORWARDING_FLAG
     }
 
     fn from_flags(flags: u8) -> Self {
         Self {
             forwards_evaluations: flags & FORWARDING_FLAG != 0,
-            accepts_tokens: flags & ACCEPTED_TOKENS_FLAG != 0,
-            requires_tokens: flags & REQUIRED_TOKENS_FLAG != 0,
         }
     }
 }

@@ -84,7 +84,6 @@ fn create_long_configuration(active_count: u64) -> EpochConfiguration {
 fn serve_document(document: &[u8], query: &str) -> Vec<u8> {
     let features = RelayFeatures {
         forwards_evaluations: true,
-        ..RelayFeatures::default()
     };
     ServedDocuments::new(&[document])
         .unwrap()
@@ -354,7 +353,6 @@ fn features_are_absent_from_a_plain_configuration() {
     for forwards_evaluations in [false, true] {
         let features = RelayFeatures {
             forwards_evaluations,
-            ..RelayFeatures::default()
         };
         let response = features.encode_response(&document);
         assert_eq!(

@@ -45,8 +45,8 @@ pub use layer::{
 };
 pub use layout::{LayerFormat, Layout};
 pub use metric::{
-    AttributeOrder, DEFAULT_THRESHOLD, MAX_ATTRIBUTE_COUNT, MAX_REPORT_SIZE_BYTES, MAX_THRESHOLD,
-    MIN_THRESHOLD, Metric, MetricError, MetricId, OrderError, ValueError,
+    DEFAULT_THRESHOLD, MAX_ATTRIBUTE_COUNT, MAX_REPORT_SIZE_BYTES, MAX_THRESHOLD, MIN_THRESHOLD,
+    Metric, MetricError, MetricId, ValueError,
 };
 pub use mode::{Estimate, MIN_PRIVATE_THRESHOLD, Mode, SAMPLING_RATE};
 pub use problem::ProblemType;

@@ -1,4 +1,4 @@
-//! Publishes a large result on a running cluster, and times its queries and exports.
+//! Publishes a large result on a running cluster, and times `values` and `export` on it.
 //!
 //! ```text
 //! cargo run --release -p asterism-query --example large_results -- DIRECTORY [--epoch EPOCH]
@@ -24,8 +24,6 @@ use reqwest::{Client, Method, RequestBuilder};
 use serde::Deserialize;
 
 const ATTRIBUTE_NAMES: [&str; 6] = ["site", "page", "locale", "platform", "channel", "version"];
-/// A further order that seals nothing either, so that a query scans both to no gain.
-const ORDER_NAMES: [&str; 4] = ["page", "version", "locale", "platform"];
 const THRESHOLD: usize = 2;
 /// Half of the pages belong to one site, and the other half to this many.
 const SMALL_SITE_COUNT: usize = 1000;
@@ -41,9 +39,6 @@ struct Arguments {
     /// A multiple of 2,000. Each page has five rows.
     #[arg(long, default_value_t = 2_000_000)]
     page_count: usize,
-    /// Adds a further attribute order, in which each page has four rows.
-    #[arg(long = "order")]
-    has_order: bool,
 }
 
 #[derive(Deserialize)]
@@ -61,13 +56,12 @@ async fn main() -> Result<()> {
         directory,
         epoch,
         page_count,
-        has_order,
     } = Arguments::parse();
     let cluster: Cluster = serde_json::from_slice(&std::fs::read(directory.join("cluster.json"))?)?;
     let row_count = 1 + SMALL_SITE_COUNT + page_count * (ATTRIBUTE_NAMES.len() - 1);
     let epoch = match epoch {
         Some(epoch) => Epoch::new(epoch),
-        None => publish_rows(&cluster, page_count, row_count, has_order).await?,
+        None => publish_rows(&cluster, page_count, row_count).await?,
     };
     println!(
         "epoch {epoch} is {:?}, {row_count} rows",
@@ -97,31 +91,6 @@ async fn main() -> Result<()> {
         ),
     ] {
         time_values(&cluster, &path, route, request_count, expected_count).await?;
-    }
-    for route in [
-        "compare?attribute=version&by=locale&baseline=locale-1&treatment=locale-2",
-        "series?attribute=version&by=locale&group_limit=20",
-        "series?attribute=locale&by=version&group_limit=20",
-        "series?attribute=version&by=site&group_limit=20",
-        "series?attribute=version&by=page&group_limit=20",
-        "series?attribute=version&by=locale&group_limit=20&filter=platform=platform-3",
-        "trend?attribute=version&filter=locale=locale-3&value=version-3",
-    ] {
-        let mut durations = Vec::new();
-        for _ in 0..5 {
-            let start = Instant::now();
-            let response = cluster.send_get(&format!("{path}/{route}")).await?;
-            ensure!(
-                response.text().await?.contains("version-"),
-                "{route} has no value"
-            );
-            durations.push(start.elapsed());
-        }
-        durations.sort();
-        println!(
-            "{route}: median {:.1?}, max {:.1?}",
-            durations[2], durations[4]
-        );
     }
     for format in ["jsonl", "csv", "parquet"] {
         time_export(&cluster, &path, format, row_count).await?;
@@ -201,20 +170,11 @@ async fn time_export(
     Ok(())
 }
 
-async fn publish_rows(
-    cluster: &Cluster,
-    page_count: usize,
-    row_count: usize,
-    has_order: bool,
-) -> Result<Epoch> {
+async fn publish_rows(cluster: &Cluster, page_count: usize, row_count: usize) -> Result<Epoch> {
     let attributes = ATTRIBUTE_NAMES.map(|name| Attribute::new(name, 16));
     let metric = Metric::new("large_results", THRESHOLD as u16, attributes.into())?;
-    let order = has_order
-        .then(|| metric.derive_order(&ORDER_NAMES))
-        .transpose()?;
-    let row_count = row_count + usize::from(has_order) * page_count * ORDER_NAMES.len();
     let metrics = MetricList {
-        metrics: [metric].into_iter().chain(order).collect(),
+        metrics: vec![metric.clone()],
         ..Default::default()
     };
     let response = cluster
@@ -226,14 +186,11 @@ async fn publish_rows(
     let epoch = cluster.get_epoch("current").await?.summary.epoch;
     println!("publishing {row_count} rows");
     let submit_batch = async |batch_index: usize| {
-        for metric in metrics.metrics.clone() {
-            let batch =
-                tokio::task::spawn_blocking(move || seal_batch(&metric, epoch, batch_index));
-            cluster
-                .submit_batch(batch_index, batch.await??.into())
-                .await?;
-        }
-        anyhow::Ok(())
+        let metric = metric.clone();
+        let batch = tokio::task::spawn_blocking(move || seal_batch(&metric, epoch, batch_index));
+        cluster
+            .submit_batch(batch_index, batch.await??.into())
+            .await
     };
     stream::iter(0..page_count / BATCH_PAGE_COUNT)
         .map(Ok)
@@ -252,14 +209,12 @@ fn seal_batch(metric: &Metric, epoch: Epoch, batch_index: usize) -> Result<Vec<u
             0 => "large".to_owned(),
             _ => format!("site-{}", page_index / 2 % SMALL_SITE_COUNT),
         };
-        let values =
-            Vec::from_iter(metric.attributes().iter().map(
-                |attribute| match attribute.name.as_str() {
-                    "site" => site.clone(),
-                    "page" => format!("page-{page_index}"),
-                    name => format!("{name}-{}", page_index % 11),
-                },
-            ));
+        let mut values = vec![site, format!("page-{page_index}")];
+        values.extend(
+            ATTRIBUTE_NAMES[2..]
+                .iter()
+                .map(|name| format!("{name}-{}", page_index % 11)),
+        );
         let mut layers: Vec<LayerSecrets> = Vec::new();
         for (index, value) in values.iter().enumerate() {
             let randomness = digest(
@@ -273,8 +228,7 @@ fn seal_batch(metric: &Metric, epoch: Epoch, batch_index: usize) -> Result<Vec<u
             )?);
         }
         // Unequal counts keep the sort from finding its input already in order.
-        let extra_count =
-            digest(&SHA512, &page_index.to_le_bytes()).as_ref()[0].trailing_zeros() as usize / 2;
+        let extra_count = layers[1].tag().0[0].trailing_zeros() as usize / 2;
         for _ in 0..THRESHOLD + extra_count {
             let secret = ClientSecret::new(&rand::random());
             let header = Header {

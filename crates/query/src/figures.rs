@@ -80,24 +80,6 @@ impl FigureContext {
         }
     }
 
-    /// Allows for the `missing_count` reports that this attribute order lacks, as far as the bounds of the
-    /// same selection in `first_order` leave room for them. Returns whether any of them may be selected.
-    pub fn add_missing_reports(&mut self, missing_count: u64, first_order: &Self) -> bool {
-        let mut count = missing_count as f64;
-        if let Some(own) = &mut self.parent_reports {
-            let first_max = first_order
-                .parent_reports
-                .map_or(f64::INFINITY, |bounds| bounds.max);
-            count = count.min(first_max - own.min).max(0.0);
-            own.max = (own.max + count).min(first_max.max(own.max));
-        }
-        if count > 0.0 {
-            (self.is_lower_bound, self.is_summed, self.has_exact_rows) = (true, true, false);
-            self.max_clients = self.max_clients.map(|max| max + count as u64);
-        }
-        count > 0.0
-    }
-
     pub fn compute_figures(&self, counts: Counts) -> Figures {
         Figures {
             counts,
@@ -156,17 +138,6 @@ impl FigureContext {
     /// Returns the share of all published values together.
     pub fn compute_coverage(&self) -> Option<Interval> {
         self.compute_share(self.revealed_reports, false)
-    }
-
-    /// Orders the answers to one selection from the tightest bounds to the widest: exact values first,
-    /// then by the sealed share, and without any bound by the published reports.
-    pub fn measure_uncertainty(&self) -> impl PartialOrd + use<> {
-        let sealed_share = match self.get_max_report_count() {
-            Some(count) => (count as f64 - self.revealed_reports) / count.max(1) as f64,
-            None => f64::INFINITY,
-        };
-        let is_inexact = self.is_lower_bound || sealed_share.is_infinite();
-        (is_inexact, sealed_share, -self.revealed_reports)
     }
 
     /// Returns what is known about a value that is not published.

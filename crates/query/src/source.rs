@@ -8,7 +8,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use asterism_cluster_api::{
     Cluster, ClusterView, EpochState, EpochView, MetricRecord, NodeFault, ReadError, Unavailable,
 };
-use asterism_protocol::{AttributeOrder, Epoch, Metric, Mode, Schedule};
+use asterism_protocol::{Epoch, Metric, Mode, Schedule};
 use asterism_shard::{MetricCounters, RowPage, ShardCounters, ShardId, ShardQuery, ShardResponse};
 use futures::future::try_join_all;
 use tokio::time::timeout;
@@ -226,13 +226,16 @@ impl MetricSource {
         attributes.filter_map(|(depth, attribute)| names.contains(&attribute.name).then_some(depth))
     }
 
-    /// Returns the metric's further attribute orders.
-    pub fn list_orders(&self) -> Vec<(Self, AttributeOrder<'_>)> {
-        let metrics = (0..).zip(&self.epoch.view.metrics);
-        Vec::from_iter(metrics.filter_map(|(index, other)| {
-            let order = self.metric().match_order(other)?;
-            Some((self.epoch.open_metric(index), order))
-        }))
+    /// Returns whether a row at `depth` or above that leads to a prefix or continues it may be hidden.
+    ///
+    /// `shown_prefix` is `None` if the prefix has no visible row. The result then does not depend on its
+    /// values, or a reader could confirm a guess of a hidden row.
+    pub fn may_hide_rows(&self, shown_prefix: Option<&[String]>, depth: usize) -> bool {
+        let prefix = shown_prefix.unwrap_or_default();
+        let mut rows = self.get_record().hidden_rows.iter();
+        rows.any(|row| {
+            row.len() <= depth && row.iter().zip(prefix).all(|(left, right)| left == right)
+        })
     }
 
     /// Whether its counts are of a sample, and nothing about its sealed reports may be shown.

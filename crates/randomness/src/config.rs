@@ -3,7 +3,6 @@
 use std::num::NonZeroU8;
 use std::path::{Path, PathBuf};
 
-use asterism_enrollment::EnrollmentConfig;
 use asterism_http::{AddressResolver, ListenerConfig, ProxyConfigError};
 use asterism_oprf::MAX_BATCH_SIZE;
 use asterism_protocol::{EpochSchedule, NamedSchedule, Schedules};
@@ -40,9 +39,6 @@ pub struct RandomnessConfig {
     /// The limit per client address.
     #[serde(default)]
     pub rate_limit: RateLimitConfig,
-    /// Whether session tokens pay for requests instead. Default: off.
-    #[serde(default, skip_serializing_if = "EnrollmentConfig::is_default")]
-    pub enrollment: EnrollmentConfig,
 }
 
 impl RandomnessConfig {
@@ -62,7 +58,6 @@ impl RandomnessConfig {
             epochs,
             named_schedules: Vec::new(),
             rate_limit: RateLimitConfig::default(),
-            enrollment: EnrollmentConfig::default(),
         }
     }
 
@@ -77,7 +72,7 @@ impl RandomnessConfig {
             .listener
             .paths_mut()
             .chain(self.admin_listener.paths_mut());
-        for path in tls_paths.chain([&mut self.secret_path, &mut self.enrollment.key_path]) {
+        for path in tls_paths.chain([&mut self.secret_path]) {
             *path = config_directory.join(&path);
         }
     }

@@ -14,9 +14,6 @@ pub enum RandomnessError {
     /// The state file or the secret file is unreadable, unwritable or damaged.
     #[error(transparent)]
     Storage(#[from] asterism_storage::StorageError),
-    /// The settings or the files of the session tokens are unusable.
-    #[error("randomness.enrollment: {0}")]
-    Enrollment(#[from] asterism_enrollment::EnrollmentError),
     /// A listener could not start.
     #[error(transparent)]
     Listener(#[from] asterism_http::ListenerError),

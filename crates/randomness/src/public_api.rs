@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use asterism_credentials::BearerToken;
-use asterism_enrollment::{TokenGate, ValidToken, split_token_query};
 use asterism_http::{
     AddressResolver, BodyError, ClientAddress, Method, OCTET_STREAM, Problem, RateLimiter, Request,
     Response, StatusCode, build_json_response, build_response, cors,
@@ -38,8 +37,6 @@ pub(crate) struct PublicApi {
     secret: WatchedSecret,
     pub evaluator: Evaluator,
     gaps: Arc<GapStore>,
-    /// `None` while session tokens are off.
-    tokens: Option<TokenGate>,
     start_time: Instant,
     metrics: RequestMetrics,
 }
@@ -50,7 +47,6 @@ impl PublicApi {
         config: &RandomnessConfig,
         secret: WatchedSecret,
         gaps: Arc<GapStore>,
-        tokens: Option<TokenGate>,
         metrics: RequestMetrics,
     ) -> crate::Result<Self> {
         let limit = &config.rate_limit;
@@ -59,7 +55,6 @@ impl PublicApi {
             address_resolver: limit.to_address_resolver()?,
             secret,
             gaps,
-            tokens,
             evaluator: Evaluator::start(&replica),
             replica,
             start_time: Instant::now(),
@@ -102,14 +97,11 @@ impl PublicApi {
         if is_merged {
             self.authenticate_relay(&request)?;
         }
-        let (query, token) = split_token_query(request.uri().query());
-        let gate = self.tokens.as_ref().filter(|_| !is_merged);
-        let token = gate.map_or(Ok(None), |gate| gate.verify_token(token))?;
         let client_address =
             (self.address_resolver).resolve_address(request.headers(), socket_address);
         let evaluation = Evaluation {
             epoch,
-            has_proof: !is_merged && query != Some(NO_PROOF_QUERY),
+            has_proof: !is_merged && request.uri().query() != Some(NO_PROOF_QUERY),
             is_merged,
             elements: read_elements(request).await?,
         };
@@ -118,7 +110,7 @@ impl PublicApi {
         self.replica.get_key(epoch)?;
         let body = match is_merged {
             true => self.evaluator.evaluate_request(evaluation).await?,
-            false => self.serve_client(evaluation, client_address, token).await?,
+            false => self.serve_client(evaluation, client_address).await?,
         };
         self.metrics.evaluations.inc_by(element_count as u64);
         Ok(build_response(OCTET_STREAM, body))
@@ -149,20 +141,12 @@ impl PublicApi {
         &self,
         evaluation: Evaluation,
         address: ClientAddress,
-        token: Option<ValidToken>,
     ) -> Result<Bytes, Problem> {
         let size_bytes = evaluation.elements.len();
         let (element_count, now) = (size_bytes / ELEMENT_SIZE_BYTES, self.start_time.elapsed());
-        let charge = match self.tokens.as_ref().zip(token) {
-            Some((gate, token)) => {
-                Box::pin(gate.pay_for_evaluation(token, &evaluation.elements)).await?
-            }
-            None => None,
-        };
-        if charge.is_none()
-            && let Err(delay) = self
-                .rate_limiter
-                .acquire_tokens(address, element_count, now)
+        if let Err(delay) = self
+            .rate_limiter
+            .acquire_tokens(address, element_count, now)
         {
             let problem = Problem::new(
                 StatusCode::TOO_MANY_REQUESTS,
@@ -171,12 +155,8 @@ impl PublicApi {
             return Err(problem.with_retry_after(delay.as_secs() + 1));
         }
         let result = self.evaluator.evaluate_request(evaluation).await;
-        let body = result
-            .map_err(Problem::from)
-            .inspect_err(|problem| match charge {
-                Some(charge) => charge.refund(problem),
-                None => self.rate_limiter.release_tokens(address, element_count),
-            })?;
+        let body =
+            result.inspect_err(|_| self.rate_limiter.release_tokens(address, element_count))?;
         // These elements have been multiplied, so they spend their quota.
         reject_invalid_elements(&body[..size_bytes]).map_err(build_bad_request)?;
         Ok(body)

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
-use asterism_enrollment::TokenGate;
 use asterism_http::{DEFAULT_MAX_CONNECTIONS, Listener, ServerLimits, WorkerPool, service_fn};
 use asterism_oprf::ServerKey;
 use asterism_protocol::{Epoch, KeysDocument, Schedule, ScheduleId};
@@ -100,7 +99,6 @@ impl Server {
             &config,
             peers.get_secret(),
             gaps.clone(),
-            TokenGate::open(&config.enrollment, data_directory, None, metrics)?,
             RequestMetrics::new(metrics),
         )?);
         let api = public_api.clone();

@@ -5,7 +5,6 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use asterism_enrollment::{EnrollmentConfig, EnrollmentMode};
 use asterism_envelope::MAX_ENVELOPE_COUNT;
 use asterism_http::{AddressResolver, DEFAULT_MAX_CONNECTIONS, ListenerConfig, ProxyConfigError};
 use asterism_spool::SpoolSettings;
@@ -41,9 +40,6 @@ pub struct RelayConfig {
     pub request_memory_mib: u32,
     /// The quota of each client address.
     pub rate_limit: RateLimitConfig,
-    /// Whether session tokens pay for requests instead. Default: off.
-    #[serde(skip_serializing_if = "EnrollmentConfig::is_default")]
-    pub enrollment: EnrollmentConfig,
     /// Enables uploads. Without it, the relay serves only Oblivious HTTP and keeps no state.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub mixing: Option<MixingConfig>,
@@ -112,7 +108,7 @@ impl RelayConfig {
         );
         paths.extend(&mut self.gateway_ca_certificate_path);
         paths.extend(&mut self.gateway_token_path);
-        paths.extend([&mut self.forwarding_path, &mut self.enrollment.key_path]);
+        paths.push(&mut self.forwarding_path);
         if let Some(mixing) = &mut self.mixing {
             paths.extend(mixing.peer_listener.paths_mut());
             paths.extend(&mut mixing.peer_ca_certificate_path);
@@ -126,9 +122,6 @@ impl RelayConfig {
     pub(crate) fn validate(&self) -> Result<(), RelayError> {
         if self.gateway_urls.is_empty() {
             return Err(RelayError::NoGateway);
-        }
-        if self.mixing.is_none() && self.enrollment.mode != EnrollmentMode::Off {
-            return Err(RelayError::TokensWithoutMixing);
         }
         let (limit, any) = (&self.rate_limit, u64::from(u32::MAX));
         let mut ranges = vec![
@@ -259,7 +252,6 @@ impl Default for RelayConfig {
             max_connections: DEFAULT_MAX_CONNECTIONS,
             request_memory_mib: 256,
             rate_limit: RateLimitConfig::default(),
-            enrollment: EnrollmentConfig::default(),
             mixing: None,
         }
     }

@@ -71,16 +71,12 @@ pub fn start_relay(
     let spool_shutdown = CancellationToken::new();
     let spool_guard = spool_shutdown.clone().drop_guard();
     let (mut servers, mut polls, mut mixing) = (Vec::new(), JoinSet::new(), None);
-    let relay_registry = registry.sub_registry_with_prefix("relay");
-    let enrollment = &config.enrollment;
     if let Some(config) = &config.mixing {
         let peer_listener = Listener::bind(&config.peer_listener)?;
         let state = Arc::new(Mixing::start(
             config,
-            enrollment,
             data_directory,
             gateways.clone(),
-            relay_registry,
             spool_shutdown,
         )?);
         mixing = Some(state.clone());
@@ -94,6 +90,7 @@ pub fn start_relay(
             },
         ));
     }
+    let relay_registry = registry.sub_registry_with_prefix("relay");
     let relay = Arc::new(Relay::new(
         gateways.clone(),
         mixing,
@@ -246,12 +243,6 @@ pub enum RelayError {
     /// A mixing relay has no token.
     #[error("relay.gateway_token_path is missing, which [relay.mixing] requires")]
     NoGatewayToken,
-    /// Oblivious HTTP has no sessions.
-    #[error("relay.enrollment.mode is not off, but only a relay with [relay.mixing] takes tokens")]
-    TokensWithoutMixing,
-    /// The settings or the files of the session tokens are unusable.
-    #[error("relay.enrollment: {0}")]
-    Enrollment(#[from] asterism_enrollment::EnrollmentError),
     /// The settings of the gateways are invalid.
     #[error("relay.gateway_urls or gateway_ca_certificate_path: {0}")]
     Gateway(UpstreamError),

@@ -5,7 +5,6 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Instant;
 
-use asterism_enrollment::split_token_query;
 use asterism_envelope::{
     CONFIGURATION_PATH, MAX_UPLOAD_SIZE_BYTES, Receipt, RelayFeatures, RetryQuery, ServedDocuments,
     UPLOAD_PATH, Upload,
@@ -117,10 +116,6 @@ impl Relay {
         match (request.method(), request.uri().path(), &self.mixing) {
             (_, "/healthz", _) => self.check_health(),
             (&Method::OPTIONS, ..) => Ok(cors::build_preflight_response()),
-            (&Method::POST, "/", Some(mixing)) if mixing.requires_tokens() => {
-                let detail = "this relay requires session tokens, which Oblivious HTTP lacks";
-                Err(Problem::new(StatusCode::FORBIDDEN, detail))
-            }
             (&Method::POST, "/", _) => {
                 let address = resolve_address();
                 Box::pin(self.forward_oblivious_request(request, address)).await
@@ -140,9 +135,7 @@ impl Relay {
             }
             (_, "/", _) | (_, UPLOAD_PATH, Some(_)) => Err(Problem::method_not_allowed("POST")),
             (_, CONFIGURATION_PATH, Some(_)) => Err(Problem::method_not_allowed("GET, HEAD")),
-            (&Method::POST, _, Some(mixing))
-                if split_token_query(request.uri().query()).0 == Some(NO_PROOF_QUERY) =>
-            {
+            (&Method::POST, _, Some(mixing)) if request.uri().query() == Some(NO_PROOF_QUERY) => {
                 let address = resolve_address();
                 self.forward_evaluation(mixing, request, address).await
             }
@@ -158,8 +151,6 @@ impl Relay {
         let current = mixing.serve_configuration().map_err(build_unavailable)?;
         let features = RelayFeatures {
             forwards_evaluations: self.count_healthy_replicas() > Some(0),
-            accepts_tokens: mixing.tokens.is_some(),
-            requires_tokens: mixing.requires_tokens(),
         };
         let mut cache = self.served_documents.lock();
         // The cache keeps its buffer alive, so the same address is the same document.
@@ -187,7 +178,6 @@ impl Relay {
         address: ClientAddress,
     ) -> Result<Response, Problem> {
         let epoch = parse_evaluation_path(request.uri().path()).and_then(Result::ok);
-        let token = mixing.verify_token(split_token_query(request.uri().query()).1)?;
         let body = (request.into_body()).read_to_end(MAX_BATCH_SIZE * ELEMENT_SIZE_BYTES);
         let elements = body.await?;
         // Each distinct epoch costs a request to a replica.
@@ -195,11 +185,9 @@ impl Relay {
             .filter(|&epoch| mixing.configurations.cache.lock().has_document(epoch));
         let forwarder = self.forwarder.borrow().clone();
         let (forwarder, epoch) = forwarder.zip(epoch).ok_or_else(Problem::not_found)?;
-        let charge = mixing.pay_for_evaluation(token, &elements).await?;
-        let address = charge.is_none().then_some(address);
-        let result = forwarder.evaluate_elements(epoch, elements, address).await;
-        let response = result
-            .inspect_err(|problem| charge.iter().for_each(|charge| charge.refund(problem)))?;
+        let response = forwarder
+            .evaluate_elements(epoch, elements, address)
+            .await?;
         Ok(build_response(OCTET_STREAM, response))
     }
 
@@ -230,9 +218,7 @@ impl Relay {
         request: Request,
         address: ClientAddress,
     ) -> Result<Receipt, Problem> {
-        let (query, token) = split_token_query(request.uri().query());
-        let retry = query.and_then(RetryQuery::parse);
-        let token = mixing.verify_token(token).map_err(mark_as_refusal);
+        let retry = request.uri().query().and_then(RetryQuery::parse);
         let body = request.into_body().read_to_end(MAX_UPLOAD_SIZE_BYTES).await;
         let body = body.map_err(mark_as_refusal)?;
         let upload = Upload::parse(&body)
@@ -246,30 +232,19 @@ impl Relay {
                 false => 1,
             },
         };
-        let admit_upload = async {
-            let token = token?;
-            mixing.check_admission(upload.epoch)?;
-            let is_paid = (mixing.pay_for_upload(token, upload).await).map_err(mark_as_refusal)?;
-            if !is_paid {
-                let result = (self.quota).charge_cost(address, cost, self.start_time.elapsed());
-                result.map_err(mark_as_refusal)?;
-            }
-            Ok(is_paid)
-        };
-        let is_paid = match admit_upload.await {
-            Ok(is_paid) => is_paid,
-            Err(refusal) => {
-                // After a refusal, the client would give a confirmed upload to a second relay.
-                let receipt = upload.compute_receipt();
-                return (mixing.spool.has_receipt(receipt).then_some(receipt)).ok_or(refusal);
-            }
-        };
+        let admission = (mixing.check_admission(upload.epoch)).and_then(|()| {
+            let result = (self.quota).charge_cost(address, cost, self.start_time.elapsed());
+            result.map_err(mark_as_refusal)
+        });
+        if let Err(refusal) = admission {
+            // After a refusal, the client would give a confirmed upload to a second relay.
+            let receipt = upload.compute_receipt();
+            return (mixing.spool.has_receipt(receipt).then_some(receipt)).ok_or(refusal);
+        }
         let result = (mixing.spool).store_upload(upload, retry, self.quota.hash_network(address));
         result.await.map_err(|failure| match failure {
             UploadFailure::Refused(refusal) => {
-                if !is_paid {
-                    self.quota.refund_cost(address, cost);
-                }
+                self.quota.refund_cost(address, cost);
                 mixing.build_refusal(refusal)
             }
             // Unlike after a refusal, the upload may be stored.

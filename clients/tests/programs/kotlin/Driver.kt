@@ -34,7 +34,6 @@ suspend fun main(arguments: Array<String>) {
                 "add" -> client.add(words[2], words.drop(4), words[3].toLong())
                 "set" -> client.set(words[2], words.drop(3))
                 "set_enabled" -> client.setEnabled(words[2] == "true")
-                "set_credential" -> client.setEnrollmentCredential(words[2])
                 "flush" -> client.flush(Duration.ofSeconds(30))
                 "process_pending" -> delayMs = client.processPending().toMillis()
             }

@@ -31,8 +31,6 @@ for line in sys.stdin:
                 client.set(arguments[0], arguments[1:])
             case "set_enabled":
                 client.set_enabled(arguments[0] == "true")
-            case "set_credential":
-                client.set_enrollment_credential(arguments[0])
             case "flush":
                 client.flush(30)
             case "process_pending":

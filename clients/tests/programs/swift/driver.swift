@@ -37,7 +37,6 @@ while let words = readLine()?.components(separatedBy: " ") {
         metricName: words[2], leadingValues: Array(words[4...]), amount: Int64(words[3])!)
     case "set": try client.set(metricName: words[2], values: Array(words[3...]))
     case "set_enabled": try client.setEnabled(isEnabled: words[2] == "true")
-    case "set_credential": try client.setEnrollmentCredential(credential: words[2])
     case "flush": _ = try await client.flush(timeout: 30)
     case "process_pending": delayMs = Int((try await client.processPending() * 1000).rounded())
     default: break

@@ -9,15 +9,13 @@ import {
   utf8ToBytes,
 } from "@noble/hashes/utils.js";
 import { ClientError } from "../errors.js";
-import { encodeInteger, hashParts, splitBytes } from "./encoding.js";
+import { encodeInteger, hashParts } from "./encoding.js";
 import type { ScheduleDefinition } from "./schedule.js";
 
 const VERSION = 1;
 const RESPONSE_VERSION = 3;
 const FORWARDING_FLAG = 1;
 const SUMMARY_FLAG = 2;
-const ACCEPTED_TOKENS_FLAG = 4;
-const REQUIRED_TOKENS_FLAG = 8;
 const SUMMARY_BYTES = 36;
 const MAX_SIGNATURE_COUNT = 4;
 const SIGNATURE_BYTES = 64;
@@ -54,9 +52,6 @@ export interface ListVersion {
   retiredCount: number;
 }
 
-/** How a relay treats session tokens. */
-export type TokenMode = "off" | "counted" | "required";
-
 export interface ConfigurationResponse {
   forwardsEvaluations: boolean;
   /** One per schedule, starting with that of the default schedule. It is not empty. */
@@ -86,12 +81,6 @@ export function parseConfigurationResponse(body: Uint8Array): ConfigurationRespo
     documents.push(summary || documents.length > 0 ? head : concatBytes(head, tail));
   }
   return { forwardsEvaluations: (flags & FORWARDING_FLAG) !== 0, documents, summary };
-}
-
-/** Reads the flags of a response that `parseConfigurationResponse` accepts. */
-export function parseTokenMode([, flags]: Uint8Array): TokenMode {
-  if (!(flags & ACCEPTED_TOKENS_FLAG)) return "off";
-  return flags & REQUIRED_TOKENS_FLAG ? "required" : "counted";
 }
 
 /**
@@ -172,5 +161,11 @@ export function validateVerificationKey(name: string, hex: string | undefined): 
   throw new ClientError(
     "config",
     `${name} is invalid, expected an Ed25519 public key as 64 hexadecimal digits`,
+  );
+}
+
+function splitBytes(bytes: Uint8Array, partBytes: number): Uint8Array[] {
+  return Array.from({ length: bytes.length / partBytes }, (_, index) =>
+    bytes.subarray(index * partBytes, (index + 1) * partBytes),
   );
 }

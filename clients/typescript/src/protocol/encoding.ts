@@ -17,9 +17,3 @@ export function encodeText(text: string): Uint8Array {
 export function hashParts(...parts: Uint8Array[]): Uint8Array {
   return sha256(concatBytes(...parts));
 }
-
-export function splitBytes(bytes: Uint8Array, partBytes: number): Uint8Array[] {
-  return Array.from({ length: bytes.length / partBytes }, (_, index) =>
-    bytes.subarray(index * partBytes, (index + 1) * partBytes),
-  );
-}

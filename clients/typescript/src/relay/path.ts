@@ -18,7 +18,7 @@ import {
 import { ClientError, convertError, hasStatus } from "../errors.js";
 import { PresealedReports } from "../presealing.js";
 import { getScheduleId, SLOTS_PER_EPOCH } from "../protocol/schedule.js";
-import { computeReceipt, MAX_ENVELOPE_COUNT, UploadLayout } from "../protocol/upload.js";
+import { MAX_ENVELOPE_COUNT, UploadLayout } from "../protocol/upload.js";
 import {
   buildEvaluation,
   decodeKeysDocument,
@@ -34,11 +34,9 @@ import type { StoredState } from "../stored-state.js";
 import { TimeSlicer } from "../time-slice.js";
 import type { Timers } from "../timers.js";
 import { REQUEST_TIMEOUT_MS } from "../transport.js";
-import type { Issuance } from "./issuance.js";
 import { Relays, type PendingUpload } from "./relays.js";
 import { ServerPool, type Attempt } from "./server-pool.js";
 import { computeLaterWindows, isExhausted, type LaterWindows } from "./session-budget.js";
-import { SessionTokens } from "./session-tokens.js";
 import { countUploadAttempt, getUploadLimit, uncountUploadAttempt } from "./upload-size.js";
 
 const MAX_SESSION_MS = 600_000;
@@ -69,9 +67,7 @@ interface Lease {
 }
 
 export class RelayPath implements DeliveryPath {
-  private exceedsBudget = false;
-  private lacksToken = false;
-  private readonly tokens: SessionTokens;
+  exceedsBudget = false;
   private readonly relays: Relays;
   private readonly randomness: ServerPool;
   /** Present if this pass counts as a session once it succeeds. One that only erases secrets does not. */
@@ -90,19 +86,13 @@ export class RelayPath implements DeliveryPath {
     settings: RelaySettings,
     private readonly stored: StoredState,
     private readonly timers: Timers,
-    issuance?: Issuance,
   ) {
-    this.tokens = new SessionTokens(config, stored, issuance);
     this.relays = new Relays(config, settings, timers);
     this.randomness = new ServerPool(config, "randomness", config.randomnessUrls, timers);
   }
 
-  get mustWait(): boolean {
-    return this.exceedsBudget || this.lacksToken;
-  }
-
   async startPass(nowMs: number, isFlushing: boolean): Promise<number> {
-    [this.windows, this.isFlushing, this.lacksToken] = [undefined, isFlushing, false];
+    [this.windows, this.isFlushing] = [undefined, isFlushing];
     if (Math.abs(nowMs - this.previousPassMs) > this.config.maxIntervalMs + SUSPENSION_TOLERANCE_MS)
       this.resumeMs = nowMs;
     this.previousPassMs = nowMs;
@@ -117,11 +107,7 @@ export class RelayPath implements DeliveryPath {
     const sessionMs = this.config.hasSessionBudget
       ? this.getNextSessionMs(state?.findApplicableBudget()?.latest, nowMs)
       : this.timers.getPauseEndMs("upload_interval");
-    const dueMs = Math.max(
-      sessionMs,
-      this.timers.getPauseEndMs("overload"),
-      this.tokens.getWaitEndMs(),
-    );
+    const dueMs = Math.max(sessionMs, this.timers.getPauseEndMs("overload"));
     return Math.max(isFlushing ? -Infinity : dueMs, this.timers.getPauseEndMs("relay"));
   }
 
@@ -134,7 +120,6 @@ export class RelayPath implements DeliveryPath {
 
   endSession(): void {
     this.unconfirmed.clear();
-    this.tokens.endSession();
     this.relays.endSession();
     this.randomness.endSession();
   }
@@ -179,15 +164,6 @@ export class RelayPath implements DeliveryPath {
     const hasTotals = this.isNewEpoch && state.totals.listOwn().length > 0;
     if (signed && (hasTotals || state.listPendingIds().length > 0))
       this.windows = computeLaterWindows(this.config, epoch, signed.slot);
-    const { tokenMode = "off" } = announcement;
-    this.lacksToken =
-      !this.exceedsBudget &&
-      (await this.tokens.startSession(
-        announcement.epoch,
-        tokenMode,
-        this.isFlushing,
-        this.unconfirmed.size > 0,
-      ));
     return announcement;
   }
 
@@ -239,9 +215,7 @@ export class RelayPath implements DeliveryPath {
     }
   }
 
-  async sendEvaluation<T>(buildUnpaidExchange: () => Exchange<T>): Promise<T> {
-    const payment = await this.tokens.payForEvaluation();
-    const buildExchange = () => ({ ...buildUnpaidExchange(), payment });
+  sendEvaluation<T>(buildExchange: () => Exchange<T>): Promise<T> {
     return this.sendToReplicas(buildExchange, this.relays.prepareForwarding(buildExchange));
   }
 
@@ -267,7 +241,6 @@ export class RelayPath implements DeliveryPath {
     if (this.isNewEpoch && state.listPendingEntries().length === 0) this.windows = undefined;
     let dueMs = this.getNextDueMs(state);
     if (dueMs <= this.timers.observeTime()) dueMs = await this.sendUploads(pass);
-    if (this.lacksToken) return Math.max(this.tokens.getWaitEndMs(), this.timers.observeTime());
     const { windows } = this;
     const isComplete = dueMs === Infinity && !this.timers.hasFailedStep() && !pass.signal?.aborted;
     if (windows && isComplete && this.config.hasSessionBudget)
@@ -290,7 +263,7 @@ export class RelayPath implements DeliveryPath {
 
   private async sendUploads(pass: Pass): Promise<number> {
     const announcement = await pass.getAnnouncement();
-    if (this.mustWait) return Infinity;
+    if (this.exceedsBudget) return Infinity;
     const failedEpochs = new Set<number>();
     let hasReceipt = false;
     while (!pass.signal?.aborted) {
@@ -408,11 +381,8 @@ export class RelayPath implements DeliveryPath {
 
   /** Returns whether a relay has confirmed the reports. */
   private async sendReports(pass: Pass, lease: Lease): Promise<boolean> {
-    let receipt: string;
     try {
       const upload = await this.buildUpload(lease);
-      receipt = bytesToHex(computeReceipt(upload));
-      upload.payment = this.tokens.payForUpload(receipt);
       await this.relays.sendUpload(upload, (relayUrl) =>
         this.saveUpload(lease.ids, upload, relayUrl),
       );
@@ -424,10 +394,7 @@ export class RelayPath implements DeliveryPath {
       pass.reportError(error);
       return false;
     }
-    await this.stored.updateState((state) => {
-      state.acknowledgeReports(lease.ids);
-      this.tokens.confirmUpload(state, receipt);
-    });
+    await this.stored.updateState((state) => state.acknowledgeReports(lease.ids));
     this.unconfirmed.delete(lease.epoch);
     pass.countAcknowledged(lease.ids.length);
     return true;

@@ -6,14 +6,13 @@ import type { AnnouncedEpoch, Announcement } from "../delivery-path.js";
 import { ClientError, ConnectError, hasProblemType, StatusError } from "../errors.js";
 import {
   parseConfigurationResponse,
-  parseTokenMode,
   verifyConfiguration,
   type Configuration,
   type ListVersion,
 } from "../protocol/configuration.js";
 import { getScheduleId, MAX_CLOCK_ERROR_MS, type Schedule } from "../protocol/schedule.js";
 import { computeReceipt, encodeUpload, type Upload } from "../protocol/upload.js";
-import { sendExchange, type Exchange, type Payment } from "../requests.js";
+import { sendExchange, type Exchange } from "../requests.js";
 import type { MetricList } from "../state-data.js";
 import type { State } from "../state.js";
 import type { Timers } from "../timers.js";
@@ -31,7 +30,6 @@ export interface PendingUpload extends Upload {
   retryUrl?: string;
   /** Absent if one of its reports may have been sent in other envelopes. */
   firstAttemptMs?: number;
-  payment?: Payment;
 }
 
 export class Relays {
@@ -136,7 +134,6 @@ export class Relays {
       try {
         await this.sendExchange(url, {
           path: `/v1/uploads${formatRetryQuery(upload, this.config.readUnixMs())}`,
-          payment: upload.payment,
           body: encodeUpload(upload),
           decodeBody,
         });
@@ -187,7 +184,6 @@ export class Relays {
         throw new Error("the relay does not serve the metric list whose summary it has announced");
       const list = createMetricList(listVersion, listed, [...this.config.metricsById.keys()]);
       const announcement = this.createAnnouncement(configuration, documents, list, minimumEpochs);
-      announcement.tokenMode = parseTokenMode(body);
       return { announcement, canForward: forwardsEvaluations };
     };
     const decodeSummary = (body: Uint8Array) => {
@@ -204,7 +200,6 @@ export class Relays {
       const list = reuseMetricList(storedList, announcedVersion);
       if (!list) return undefined;
       const announcement = this.createAnnouncement(configuration, documents, list, minimumEpochs);
-      announcement.tokenMode = parseTokenMode(body);
       return { announcement, canForward: forwardsEvaluations };
     };
     return (

@@ -51,7 +51,6 @@ export async function startCluster(
     metrics = METRICS,
     hasTls = false,
     scheduleArguments = [] as string[],
-    initOptions = "",
   } = {},
 ) {
   const directory = createTemporaryDirectory();
@@ -86,8 +85,7 @@ export async function startCluster(
     `init --directory cluster --metrics metrics.toml --set cluster.disk_reserve_mib=64 ` +
     `--base-port ${basePort} --epoch-origin ${originS} --epoch-length ${lengthS} --grace-period ${gracePeriodS}` +
     scheduleArguments.map((argument) => ` --schedule ${argument}`).join("") +
-    (hasTls ? " --tls" : "") +
-    (initOptions && ` ${initOptions}`);
+    (hasTls ? " --tls" : "");
   await runCommand(directory, BINARY_PATH, ...initCommand.split(" "));
   const file = JSON.parse(
     await readFile(join(directory, "cluster/cluster.json"), "utf8"),
@@ -106,7 +104,7 @@ export async function startCluster(
     relay.listener.address = "${relayAddress}"`,
   );
   for (const name of await readdir(join(directory, "cluster"))) {
-    if (/-\d+$|^issuer$/.test(name)) startProcess(name, `cluster/${name}/config.toml`);
+    if (/-\d+$/.test(name)) startProcess(name, `cluster/${name}/config.toml`);
   }
   startProcess("relay", "relay.toml");
   const options = {

@@ -12,14 +12,11 @@ use tokio::time::{Instant, sleep};
 
 use super::DirectoryArgument;
 use crate::operator_client::OperatorClient;
-use crate::setup::Endpoint;
 use crate::terminal::print_json;
 
 /// Covers the time in which a collector loads a new `signing.key`.
 const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
-/// A demonstration would otherwise wait up to an hour for its first report.
-const LOOPBACK_TOKEN_DELAY_MS: u64 = 1000;
 
 #[derive(Args)]
 pub struct Arguments {
@@ -45,11 +42,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     } = client.list_metrics().await?;
     metrics.retain(|metric| !(arguments.omit_retired && retired.contains_key(metric.name())));
     verify_key(&file, &verification_key).await?;
-    let certificates = [
-        file.relay_ca_certificate,
-        file.randomness_ca_certificate,
-        file.issuer_ca_certificate,
-    ];
+    let certificates = [file.relay_ca_certificate, file.randomness_ca_certificate];
     let certificates: Option<String> = certificates
         .into_iter()
         .flatten()
@@ -74,12 +67,6 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     }
     if let Some(count) = file.fallback_relay_count {
         document["fallback_relay_count"] = json!(count);
-    }
-    if let Some(url) = file.issuer_url {
-        if Endpoint::parse(&url).is_some_and(|endpoint| endpoint.is_loopback()) {
-            document["max_token_delay_ms"] = json!(LOOPBACK_TOKEN_DELAY_MS);
-        }
-        document["issuer_url"] = json!(url);
     }
     print_json(&document)
 }

@@ -14,7 +14,6 @@ mod export;
 mod figures;
 mod generate;
 mod init;
-mod issuer;
 mod limited_tokens;
 mod metrics;
 mod node;
@@ -115,9 +114,6 @@ pub enum Command {
     /// Create mixing relays, and connect them to a cluster.
     #[command(subcommand)]
     Relay(relay::Arguments),
-    /// Set up anonymous session tokens, which bound what one enrolled client can do.
-    #[command(subcommand)]
-    Issuer(issuer::Arguments),
     /// Rotate the key that signs the clients' configuration.
     #[command(subcommand)]
     SigningKey(signing_key::Arguments),
@@ -174,7 +170,6 @@ pub fn run_command(command: Command) -> Result<()> {
         Command::Certificates(arguments) => certificates::run_command(arguments),
         Command::Randomness(arguments) => block_on(randomness::run_command(arguments)),
         Command::Relay(arguments) => block_on(relay::run_command(arguments)),
-        Command::Issuer(arguments) => issuer::run_command(arguments),
         Command::SigningKey(arguments) => signing_key::run_command(arguments),
         Command::ClientConfig(arguments) => block_on(client_config::run_command(arguments)),
         Command::Generate(arguments) => generate::run_command(arguments),

@@ -218,23 +218,7 @@ fn describe_selection(page: &ValuesPage) -> impl Iterator<Item = String> {
         "An administrator has hidden rows, which may be among these. They count as sealed."
             .to_owned()
     });
-    let order = page.order.as_ref().map(|order| {
-        let text = format!(
-            "The values are from the order {}.",
-            order.attributes.join(", ")
-        );
-        match order.missing_reports {
-            0 => text,
-            count => format!(
-                "{text} It lacks {count} of the metric's reports, which count as sealed; \
-                 `--metric {}` leaves them out.",
-                order.metric
-            ),
-        }
-    });
-    [order, matching, constancy, hidden_rows]
-        .into_iter()
-        .flatten()
+    [matching, constancy, hidden_rows].into_iter().flatten()
 }
 
 fn describe_coverage(page: &ValuesPage) -> Option<String> {

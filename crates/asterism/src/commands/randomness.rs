@@ -26,8 +26,6 @@ const RESTART_STEP: &str =
 pub enum Arguments {
     /// Create a randomness service without a cluster, for a separate operator.
     Init(InitArguments),
-    /// Rewrite randomness.json with the current gap token, after an upgrade from 0.3.1 or a change of replica.key.
-    Export(DirectoryArgument),
     /// For the cluster's operator: record the replicas and CAs of a new randomness.json.
     Import(FileArguments),
     /// Make clients ship with URLs whose DNS names the replicas share, so that added replicas get traffic.
@@ -107,9 +105,6 @@ impl ReplicaArgument {
 pub async fn run_command(arguments: Arguments) -> Result<()> {
     match arguments {
         Arguments::Init(arguments) => create_service(&arguments),
-        Arguments::Export(DirectoryArgument { directory }) => {
-            RandomnessService::load_own(&directory)?.publish(&directory)
-        }
         Arguments::Import(FileArguments { target, path }) => {
             import_service(&RandomnessService::load(&path)?, &target.directory).await
         }

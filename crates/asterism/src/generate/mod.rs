@@ -108,9 +108,7 @@ type EnumerationKey<'a> = (Option<usize>, &'a str);
 
 impl Api {
     fn new(list: &MetricList) -> Result<Self> {
-        // A further order has no method, because the client copies its metric's measurements to it.
-        let is_recorded = |metric: &&Metric| metric.find_first_order(&list.metrics).is_none();
-        let metrics = &Vec::from_iter(list.metrics.iter().filter(is_recorded).cloned());
+        let metrics = &list.metrics;
         let enumerations = collect_enumerations(metrics)?;
         let identifiers =
             Identifier::assign_all(&Vec::from_iter(metrics.iter().map(Metric::name)))?;
@@ -130,7 +128,7 @@ impl Api {
             )?);
         }
         Ok(Self {
-            definition_chunks: split_definitions(&list.metrics)?,
+            definition_chunks: split_definitions(metrics)?,
             enumerations: enumerations.into_values().collect(),
             methods,
         })

@@ -14,8 +14,7 @@ use toml::{Spanned, Table, Value};
 use super::attribute_sets::{AttributeEntry, AttributeSets};
 use super::toml_file::{parse_toml, read_text};
 
-/// Reads the `[[metric]]` tables of `path`. Each metric is followed by its further orders, and each of
-/// them gets an entry in `annotations`.
+/// Reads the `[[metric]]` tables of `path`. Each metric gets an entry in `annotations`.
 pub fn read_metrics(path: &Path) -> Result<MetricList> {
     let text = read_text(path)?;
     let path = path.display();
@@ -28,26 +27,23 @@ pub fn read_metrics(path: &Path) -> Result<MetricList> {
     let (mut list, mut offsets) = (MetricList::default(), HashMap::new());
     for table in tables {
         let (offset, name) = (table.span().start, table.get_ref().name.clone());
-        let entries = table
+        if let Some(first_offset) = offsets.insert(name.to_ascii_lowercase(), offset) {
+            let [first_line, line] = [first_offset, offset].map(find_line);
+            bail!(
+                "{path} defines metric {name:?} more than once, at line {first_line} and at line {line}"
+            );
+        }
+        let (metric, annotations) = table
             .into_inner()
-            .into_metrics(&attribute_sets)
+            .into_metric(&attribute_sets)
             .with_context(|| {
                 format!(
                     "{path} is invalid at line {}, in metric {name:?}",
                     find_line(offset)
                 )
             })?;
-        for (metric, annotations) in entries {
-            let name = metric.name().to_owned();
-            if let Some(first_offset) = offsets.insert(name.to_ascii_lowercase(), offset) {
-                let [first_line, line] = [first_offset, offset].map(find_line);
-                bail!(
-                    "{path} defines metric {name:?} more than once, at line {first_line} and at line {line}"
-                );
-            }
-            list.metrics.push(metric);
-            list.annotations.insert(name, annotations);
-        }
+        list.metrics.push(metric);
+        list.annotations.insert(name, annotations);
     }
     Ok(list)
 }
@@ -106,8 +102,6 @@ struct MetricTable {
     compact: bool,
     attributes: Vec<AttributeEntry>,
     #[serde(default)]
-    orders: Vec<Vec<String>>,
-    #[serde(default)]
     description: String,
     #[serde(default)]
     owner: String,
@@ -122,7 +116,7 @@ struct MetricTable {
 }
 
 impl MetricTable {
-    fn into_metrics(self, sets: &AttributeSets) -> Result<Vec<(Metric, MetricAnnotations)>> {
+    fn into_metric(self, sets: &AttributeSets) -> Result<(Metric, MetricAnnotations)> {
         let threshold = self.threshold.unwrap_or(DEFAULT_THRESHOLD);
         let attributes = sets.expand_entries(&self.attributes)?;
         let mut metric = Metric::new(self.name, threshold, attributes)?.with_mode(self.mode)?;
@@ -148,28 +142,7 @@ impl MetricTable {
         annotations
             .validate_fields(&metric)
             .map_err(anyhow::Error::msg)?;
-        let mut entries = vec![(metric.clone(), annotations.clone())];
-        for names in &self.orders {
-            let order =
-                (metric.derive_order(names)).with_context(|| format!("orders has {names:?}"))?;
-            entries.push((order, select_annotations(&annotations, names)));
-        }
-        Ok(entries)
-    }
-}
-
-/// Returns the annotations of a further order with `attribute_names`. It expires with its metric.
-fn select_annotations(
-    annotations: &MetricAnnotations,
-    attribute_names: &[String],
-) -> MetricAnnotations {
-    let names = BTreeSet::from_iter(attribute_names.iter().cloned());
-    MetricAnnotations {
-        description: annotations.description.clone(),
-        owner: annotations.owner.clone(),
-        constant_attributes: &annotations.constant_attributes & &names,
-        integer_attributes: &annotations.integer_attributes & &names,
-        ..MetricAnnotations::default()
+        Ok((metric, annotations))
     }
 }
 
@@ -305,16 +278,6 @@ mod tests {
                 "c",
                 "integer_attributes = ['a']",
                 "expected an attribute with buckets",
-            ),
-            (
-                "c",
-                "orders = [['b']]",
-                "orders has [\"b\"]: the metric has no attribute",
-            ),
-            (
-                "c",
-                "orders = [['a']]\nmode = 'differentially_private'",
-                "privacy budget",
             ),
             ("B", "", "at line 5 and at line 9"),
         ] {

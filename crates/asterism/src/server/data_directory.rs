@@ -17,9 +17,7 @@ pub fn prepare_data_directory(config: &Config) -> Result<()> {
     // Threads may write until the process exits, so only the exit releases the lock.
     std::mem::forget(lock_directory(directory)?);
     // A node overwrites nothing: its freed blocks are useless without the randomness key.
-    // An issuer stores no key there.
     if config.node.is_none()
-        && config.issuer.is_none()
         && let Err(error) = check_erasure(&OsDisk::new(directory)?)
     {
         // After another error, such as a full disk, the process must start in order to delete.

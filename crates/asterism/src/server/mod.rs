@@ -96,9 +96,6 @@ async fn run_services(mut config: Config, shutdown: CancellationToken) -> Result
         node::run_node(identity, config, registry, shutdown).await?;
     } else if let Some(randomness) = config.randomness {
         asterism_randomness::serve(randomness, &config.data_directory, registry, shutdown).await?;
-    } else if let Some(issuer) = config.issuer {
-        asterism_enrollment::serve_issuer(issuer, &config.data_directory, registry, shutdown)
-            .await?;
     } else if let Some(relay) = config.relay {
         let relay = asterism_relay::start_relay(relay, &config.data_directory, registry, shutdown)?;
         tracing::info!(

@@ -12,7 +12,6 @@ use asterism_randomness::{RateLimitConfig, Seeding};
 use asterism_simulator::get_reference_metrics;
 
 use super::authority::Authority;
-use super::issuer::{create_issuer, set_enrollment_mode};
 use super::relay::select_relay_settings;
 use super::tokens::generate_token;
 use super::{
@@ -138,27 +137,6 @@ pub fn create_cluster(directory: &Path, options: &ClusterOptions) -> Result<Clus
             .add_urls(&mut cluster);
             initialize_forwarding(directory)?;
             save_cluster_file(directory, &cluster)?;
-        }
-        if options.issuer.jwks_path.is_some() {
-            let endpoint = ports.allocate_endpoint(options.issuer.issuer_host.as_ref())?;
-            create_issuer(
-                directory,
-                directory,
-                &endpoint,
-                (genesis.settings.schedule, &genesis.settings.named_schedules),
-                &options.issuer,
-            )?;
-            cluster.issuer_url = Some(endpoint.format_url());
-            cluster.issuer_ca_certificate = cluster.ca_certificate.clone();
-            save_cluster_file(directory, &cluster)?;
-        }
-        if let Some(mode) = options.enrollment_mode {
-            ensure!(
-                !cluster.relay_urls.is_empty() && options.randomness_service_path.is_none(),
-                "--enrollment needs the relays and the randomness replicas in this directory; \
-                 otherwise each operator runs `asterism issuer set-mode` later"
-            );
-            set_enrollment_mode(directory, mode, None)?;
         }
         Ok(cluster)
     })

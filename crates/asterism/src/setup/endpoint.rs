@@ -218,7 +218,6 @@ impl PortAllocator {
                 (file.operator_urls, -1),
                 (file.randomness_urls, 0),
                 (file.relay_urls, 0),
-                (Vec::from_iter(file.issuer_url), 0),
             ] {
                 for endpoint in urls.iter().filter_map(|url| Endpoint::parse(url)) {
                     ports.reserve_ports(&endpoint.with_port_offset(offset));

@@ -13,7 +13,6 @@
 //! relays.json               the public description of the relays
 //! relay-authority.pem       the relay operator's CA with its private key
 //! relay-N/                  everything that relay N needs on its machine
-//! issuer/                   everything that the issuer of session tokens needs on its machine
 //! submit/                   the state of the clients of `submit`
 //! submit.marker             shows that `submit/` has existed
 //! ```
@@ -31,7 +30,6 @@ pub const RELAY_AUTHORITY_FILE: &str = "relay-authority.pem";
 pub const RELAY_SERVICE_FILE: &str = "relays.json";
 pub const GATEWAYS_FILE: &str = "gateways.json";
 pub const REPORT_LOG_DIRECTORY: &str = "report-log";
-pub const ISSUER_DIRECTORY: &str = "issuer";
 pub const SUBMIT_DIRECTORY: &str = "submit";
 
 pub const CONFIG_FILE: &str = "config.toml";
@@ -53,9 +51,6 @@ pub const ADMIN_TOKENS_FILE: &str = "admin.tokens";
 pub const READ_TOKENS_FILE: &str = "read.tokens";
 pub const SUBMITTER_TOKENS_FILE: &str = "submitter.tokens";
 pub const RELAY_TOKENS_FILE: &str = "relay.tokens";
-pub const TOKEN_KEY_FILE: &str = "token-key.json";
-pub const SIGNED_KEYS_FILE: &str = "signed-keys.json";
-pub const JWKS_FILE: &str = "jwks.json";
 
 const NODE_PREFIX: &str = "node-";
 const RELAY_PREFIX: &str = "relay-";
@@ -71,11 +66,6 @@ pub fn get_replica_directory(directory: &Path, replica_number: usize) -> PathBuf
 
 pub fn get_relay_directory(directory: &Path, relay_number: usize) -> PathBuf {
     directory.join(format!("{RELAY_PREFIX}{relay_number}"))
-}
-
-/// Returns the directory of the issuer, if it has a configuration.
-pub fn find_issuer_directory(directory: &Path) -> Option<PathBuf> {
-    Some(directory.join(ISSUER_DIRECTORY)).filter(|path| path.join(CONFIG_FILE).exists())
 }
 
 /// Returns the directories of the relays that have a configuration.

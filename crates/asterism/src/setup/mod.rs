@@ -7,7 +7,6 @@ mod endpoint;
 mod exchange;
 mod forwarding;
 mod gateways;
-pub mod issuer;
 pub mod layout;
 mod node;
 mod node_urls;

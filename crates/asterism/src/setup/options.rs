@@ -4,14 +4,12 @@ use std::path::PathBuf;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
-use asterism_enrollment::EnrollmentMode;
 use asterism_protocol::{
     DEFAULT_THRESHOLD, EpochSchedule, MAX_THRESHOLD, MIN_THRESHOLD, NamedSchedule, Schedule,
     Schedules,
 };
 use clap::{Args, Parser, value_parser};
 
-use super::issuer::{IssuerOptions, parse_mode};
 use super::{BucketOptions, Host, LogLocation};
 
 const MAX_PROCESS_COUNT: i64 = 1000;
@@ -124,12 +122,6 @@ pub struct ClusterOptions {
     pub report_log_url: Option<String>,
     #[command(flatten)]
     pub bucket: BucketOptions,
-
-    /// Without a session token, a request is charged to its address (counted) or refused (required) [default: off]
-    #[arg(long = "enrollment", value_name = "MODE", requires = "jwks_path", value_parser = parse_mode(), help_heading = "Enrollment")]
-    pub enrollment_mode: Option<EnrollmentMode>,
-    #[command(flatten)]
-    pub issuer: IssuerOptions,
 }
 
 impl ClusterOptions {

@@ -15,7 +15,7 @@ use crate::files::{read_file, write_private_file};
 
 #[derive(Clone, Copy, ValueEnum)]
 pub enum Party {
-    /// The nodes and the issuer.
+    /// The nodes.
     Cluster,
     /// The randomness replicas.
     Randomness,
@@ -45,11 +45,7 @@ impl Party {
     /// Returns the certificate files of its processes in `directory`.
     pub fn list_identity_paths(self, directory: &Path) -> Result<Vec<PathBuf>> {
         let directories = match self {
-            Self::Cluster => [
-                layout::list_node_directories(directory)?,
-                Vec::from_iter(layout::find_issuer_directory(directory)),
-            ]
-            .concat(),
+            Self::Cluster => layout::list_node_directories(directory)?,
             Self::Randomness => layout::list_replica_directories(directory)?,
             Self::Relay => layout::list_relay_directories(directory)?,
         };
@@ -141,7 +137,6 @@ impl Party {
                     pem,
                 )?;
                 file.ca_certificate = file.ca_certificate.map(|_| pem.to_owned());
-                file.issuer_ca_certificate = file.issuer_ca_certificate.map(|_| pem.to_owned());
                 save_cluster_file(directory, &file)?;
                 publish_gateways(directory)
             }

@@ -29,8 +29,7 @@ const PEER_PORT_OFFSET: i16 = 2;
 const LOOPBACK_DELAY_MS: u64 = 1000;
 /// An epoch lasts at least this many times `max_delay_ms`.
 const MIN_DELAYS_PER_EPOCH: u64 = 100;
-const SHARED_FILES: [&str; 6] = [
-    layout::TOKEN_KEY_FILE,
+const SHARED_FILES: [&str; 5] = [
     layout::FORWARDING_FILE,
     layout::CA_FILE,
     layout::RELAY_CA_FILE,

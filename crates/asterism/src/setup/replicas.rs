@@ -67,13 +67,6 @@ pub fn add_replica(directory: &Path, host: Option<&Host>) -> Result<usize> {
             &replica_directory.join(layout::REPLICA_SECRET_FILE),
             &secret,
         )?;
-        let key_path = template.directory.join(layout::TOKEN_KEY_FILE);
-        if key_path.exists() {
-            write_private_file(
-                &replica_directory.join(layout::TOKEN_KEY_FILE),
-                &read_file(&key_path)?,
-            )?;
-        }
         write_private_file(
             &replica_directory.join(layout::CONFIG_FILE),
             &toml::to_string(&config)?,

@@ -103,9 +103,5 @@ fn write_key_files(directory: &Path, text: &str) -> Result<()> {
             eprintln!("Removed the earlier standby key {key}, which clients now refuse.");
         }
     }
-    save_cluster_file(directory, &file)?;
-    match layout::find_issuer_directory(directory) {
-        Some(_) => super::issuer::sign_issuer_keys(directory, None),
-        None => Ok(()),
-    }
+    save_cluster_file(directory, &file)
 }

@@ -109,19 +109,3 @@ async fn import_into_a_directory_of_an_earlier_release_asks_the_cluster_for_its_
         .run_command("randomness import randomness.json")
         .await;
 }
-
-#[tokio::test]
-async fn export_adds_the_gap_token_to_a_file_of_an_earlier_release() {
-    let directory = TestDirectory::new();
-    directory.run_command("randomness init -d service").await;
-    let path = "service/randomness.json";
-    let load_file = || serde_json::from_str::<Value>(&directory.read_file(path)).unwrap();
-    let expected = load_file();
-    let mut earlier_file = expected.clone();
-    let removed_token = earlier_file.as_object_mut().unwrap().remove("gap_token");
-    assert!(removed_token.is_some());
-    directory.write_file(path, &earlier_file.to_string());
-
-    directory.run_command("randomness export -d service").await;
-    assert_eq!(load_file(), expected);
-}

@@ -16,7 +16,6 @@ mod credentials;
 mod draining;
 mod elasticity;
 mod embedding;
-mod enrollment;
 mod examples;
 mod exchanged_files;
 mod harness;

@@ -3,7 +3,6 @@
 //! No request leaves while the state has unsaved changes, so a restart forgets nothing that was sent.
 //! [`queues`] has the rules for concurrent requests.
 
-mod issuance;
 mod key_destruction;
 mod mixing;
 mod preparation;
@@ -21,7 +20,6 @@ use asterism_protocol::Schedule;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use self::issuance::{Issuance, IssuanceStep};
 use self::key_destruction::KeyDestruction;
 use self::mixing::{Mixing, UploadStep};
 use self::preparation::{Preparation, PreparationStep};
@@ -57,8 +55,6 @@ pub struct ClientCore {
     preparation: Preparation,
     key_destruction: KeyDestruction,
     mixing: Mixing,
-    /// `None` without an issuer.
-    issuance: Option<Issuance>,
     queues: Queues,
     /// Evaluations and reports alternate, so that neither starves the other.
     was_last_request_an_evaluation: bool,
@@ -140,7 +136,6 @@ enum Step {
     EpochProbe(Box<BlindedBatch>),
     DestructionCheck,
     Upload(UploadStep),
-    Issuance(IssuanceStep),
 }
 
 impl ClientCore {
@@ -179,7 +174,6 @@ impl ClientCore {
             collector,
             randomness: create_endpoints(Service::Randomness, &config.randomness_urls),
             mixing: Mixing::new(&config, &timers, &mut *generator),
-            issuance: Issuance::new(&config, &mut *generator),
             timers,
             uptime_ms: None,
             session_schedule: config.get_session_schedule(),
@@ -245,7 +239,6 @@ impl ClientCore {
         self.drops.clear();
         self.queues.clear_all();
         self.mixing.end_session();
-        self.issuance.iter_mut().for_each(Issuance::reset_progress);
     }
 
     /// Resumes collection. If the client had a secret in this epoch, measurements wait for the next.
@@ -272,13 +265,10 @@ impl ClientCore {
             (self.state).expire_inactive_partitions(now_ms, &mut self.drops);
             // Planning applies the transitions that are due. Planning again changes nothing further.
             request = if self.config.has_relays() {
-                (self.plan_issuance(now_ms)).or_else(|| self.plan_session_request(now_ms))
+                self.plan_session_request(now_ms)
             } else {
                 self.plan_separate_request(now_ms)
             };
-            if let Some(request) = &request {
-                self.assign_token(request, now_ms);
-            }
         }
         if let Some(measurement) = self.pop_drop() {
             return Action::Notify(Event::Dropped(measurement));
@@ -353,9 +343,7 @@ impl ClientCore {
             return;
         };
         let destination = request.destination;
-        self.discard_spent_token(&request.step, failure);
         match request.step {
-            Step::Issuance(step) => self.finish_issuance(step, destination, result, now_ms),
             Step::Preparation(step) => {
                 self.finish_preparation(step, destination, result, failure, now_ms)
             }
@@ -385,7 +373,6 @@ impl ClientCore {
         match destination.service {
             Service::Collector => self.collector.select_next_url(destination.index),
             Service::Randomness => self.randomness.select_next_url(destination.index),
-            Service::Issuer => {}
         }
     }
 
@@ -393,7 +380,6 @@ impl ClientCore {
     fn observe_time(&mut self, now_ms: u64) -> u64 {
         if self.timers.observe_time(now_ms) {
             self.key_destruction.reset_backoff();
-            self.issuance.iter_mut().for_each(Issuance::reset_progress);
             let is_flushing = self.mixing.is_flushing();
             self.mixing = Mixing::new(&self.config, &self.timers, &mut *self.generator);
             if is_flushing {
@@ -408,8 +394,7 @@ impl ClientCore {
             request,
             PlannedRequest::Preparation(preparation::Plan::Evaluation(..))
         );
-        let (step, (mut request, destination)) = match request {
-            PlannedRequest::Issuance(step) => self.start_issuance(step),
+        let (step, (request, destination)) = match request {
             PlannedRequest::Preparation(plan) => self.start_preparation(plan),
             PlannedRequest::Report(step) => self.start_report(step),
             PlannedRequest::Configuration(relay_index) => self.start_configuration(relay_index),
@@ -422,12 +407,7 @@ impl ClientCore {
                 self.start_upload(relay_index, carrier, now_ms)
             }
         };
-        let token = self.find_token(&step);
         let id = (self.queues).push_request(step, destination, now_ms, &mut *self.generator);
-        // `destination` keeps the URL without it, for the error messages.
-        if let Some(token) = token {
-            token.append_to_url(&mut request.url);
-        }
         Action::SendRequest(id, request)
     }
 
@@ -440,7 +420,6 @@ impl ClientCore {
         };
         let due_ms = (due_ms.unwrap_or(u64::MAX))
             .min(self.get_destruction_deadline_ms().unwrap_or(u64::MAX))
-            .min(self.get_issuance_due_ms().unwrap_or(u64::MAX))
             .min(self.timers.get_recheck_ms(now_ms));
         self.mixing.expect_poll(due_ms);
         Duration::from_millis(due_ms.saturating_sub(now_ms))
@@ -472,5 +451,4 @@ enum PlannedRequest {
     /// With the index of the randomness replica.
     Time(usize),
     DestructionCheck,
-    Issuance(IssuanceStep),
 }

@@ -212,7 +212,6 @@ impl ClientCore {
         match service {
             Service::Collector => &self.collector,
             Service::Randomness => &self.randomness,
-            Service::Issuer => unreachable!("the issuer evaluates no measurement"),
         }
     }
 

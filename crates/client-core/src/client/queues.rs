@@ -31,8 +31,6 @@ pub(super) struct Queues {
     /// In the order of their start.
     evaluation: Vec<InFlight>,
     delivery: Option<InFlight>,
-    /// The request to the issuer, which is beside both queues.
-    issuance: Option<InFlight>,
     /// When a delivery may overtake the requests of the evaluation queue.
     overtaking_ms: u64,
     /// The latest delivery started beside a request of the evaluation queue.
@@ -56,9 +54,7 @@ impl Queues {
             destination,
             start_ms: now_ms,
         };
-        if matches!(request.step, Step::Issuance(_)) {
-            self.issuance = Some(request);
-        } else if matches!(request.step, Step::Report(_) | Step::Upload(_)) {
+        if matches!(request.step, Step::Report(_) | Step::Upload(_)) {
             assert!(self.delivery.is_none(), "a delivery is already in flight");
             self.has_overtaken = !self.evaluation.is_empty();
             self.delivery = Some(request);
@@ -76,24 +72,15 @@ impl Queues {
         let index = self.evaluation.iter().position(|request| request.id == id);
         (index.map(|index| self.evaluation.remove(index)))
             .or_else(|| self.delivery.take_if(|request| request.id == id))
-            .or_else(|| self.issuance.take_if(|request| request.id == id))
     }
 
     pub fn list_ids(&self) -> Vec<RequestId> {
-        let requests = self
-            .evaluation
-            .iter()
-            .chain(&self.delivery)
-            .chain(&self.issuance);
+        let requests = self.evaluation.iter().chain(&self.delivery);
         requests.map(|request| request.id).collect()
     }
 
     pub fn evaluation(&self) -> &[InFlight] {
         &self.evaluation
-    }
-
-    pub fn issuance(&self) -> Option<&InFlight> {
-        self.issuance.as_ref()
     }
 
     pub fn is_delivering(&self) -> bool {
@@ -116,6 +103,6 @@ impl Queues {
 
     pub fn clear_all(&mut self) {
         self.evaluation.clear();
-        (self.delivery, self.issuance) = (None, None);
+        self.delivery = None;
     }
 }

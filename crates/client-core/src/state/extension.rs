@@ -4,9 +4,9 @@
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use super::Partition;
 use super::aggregates::Aggregates;
 use super::history::SentMeasurement;
+use super::{Entry, Partition};
 
 /// The stored form, which [`Partition::build_extension`] writes.
 #[derive(Deserialize)]
@@ -15,26 +15,18 @@ pub(super) struct Extension {
     sent: Vec<SentMeasurement>,
     /// Those of each sealed entry, in the order of the queues.
     sealed_values: Vec<Zeroizing<Vec<String>>>,
-    /// `is_copied` of each stored entry, in the same order.
-    copy_flags: Vec<bool>,
 }
 
 impl Partition {
     pub(super) fn has_extension(&self) -> bool {
         !(self.aggregates.is_default() && self.sent.is_empty())
-            || self
-                .queues
-                .values()
-                .flatten()
-                .any(|entry| entry.is_sealed() || entry.is_copied)
+            || self.queues.values().flatten().any(Entry::is_sealed)
     }
 
     pub(super) fn build_extension(&self) -> impl Serialize {
         let sealed = (self.queues.values().flatten()).filter(|entry| entry.is_sealed());
         let sealed_values = Vec::from_iter(sealed.map(|entry| &entry.sealed_values));
-        let stored = (self.queues.values().flatten()).filter(|entry| entry.is_stored());
-        let copy_flags = Vec::from_iter(stored.map(|entry| entry.is_copied));
-        (&self.aggregates, &self.sent, sealed_values, copy_flags)
+        (&self.aggregates, &self.sent, sealed_values)
     }
 
     pub(super) fn restore_extension(&mut self, extension: Extension) {
@@ -42,9 +34,6 @@ impl Partition {
         let sealed = (self.queues.values_mut().flatten()).filter(|entry| entry.is_sealed());
         for (entry, values) in sealed.zip(extension.sealed_values) {
             entry.sealed_values = values;
-        }
-        for (entry, is_copied) in (self.queues.values_mut().flatten()).zip(extension.copy_flags) {
-            entry.is_copied = is_copied;
         }
     }
 }

@@ -22,7 +22,7 @@ impl Partition {
     pub fn list_pending(&self, metric: &Metric, list: &mut Vec<ListedMeasurement>) {
         let start_index = list.len();
         let entries = self.queues.get(&metric.id()).into_iter().flatten();
-        for entry in entries.filter(|entry| entry.is_stored()) {
+        for entry in entries.filter(|entry| !entry.is_redundant || entry.epoch.is_some()) {
             let values = match entry.is_sealed() {
                 true => &entry.sealed_values,
                 false => &entry.values,

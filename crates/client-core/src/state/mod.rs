@@ -13,13 +13,11 @@ mod expiry;
 mod extension;
 mod history;
 mod metric_list;
-mod orders;
 mod partition;
 mod redundancy;
 mod retirement;
 mod session_budget;
 mod single_values;
-mod tokens;
 mod upload_size;
 mod uploads;
 mod version_1;
@@ -39,7 +37,6 @@ use self::extension::Extension;
 pub(crate) use self::metric_list::{ListVersion, MetricList};
 pub(crate) use self::partition::{Drops, Partition};
 pub(crate) use self::session_budget::LaterWindows;
-pub(crate) use self::tokens::{Batch, Tokens};
 pub(crate) use self::uploads::UnansweredUpload;
 use crate::encoding::{decode_state, encode_state, read_version};
 use crate::sealing::{RandomnessCache, SealedReport, SecretBytes, ShareSet};
@@ -47,9 +44,7 @@ use crate::services::{EpochKey, Numbering};
 use crate::{ClientConfig, DropReason, Result, StoredState};
 
 /// A state with named schedules. Any other is stored in version 3, which release 0.3 reads too.
-const SCHEDULES_VERSION: u8 = 4;
-/// A state with session tokens. They follow the trailer.
-const TOKENS_VERSION: u8 = 5;
+const STATE_VERSION: u8 = 4;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct State {
@@ -66,9 +61,6 @@ pub(crate) struct State {
     /// Stored after the drops, where release 0.3.1 ignores it.
     #[serde(skip)]
     pub metric_list: Option<MetricList>,
-    /// Stored after the trailer.
-    #[serde(skip)]
-    pub tokens: Tokens,
     /// The partitions of the configured named schedules, by ID from 1.
     #[serde(skip)]
     named: Vec<Partition>,
@@ -144,9 +136,6 @@ pub(crate) struct Entry {
     /// It is redundant, as [`redundancy`] defines that, unless it has been assigned since.
     #[serde(skip)]
     is_redundant: bool,
-    /// The metric's further [`orders`] have a copy. It is stored in the [`extension`].
-    #[serde(skip)]
-    is_copied: bool,
     /// An epoch that had started at the recording: the pinned one, or one that was verified later.
     earliest_epoch: Option<Epoch>,
     /// The epoch to which it is assigned.
@@ -166,11 +155,6 @@ impl Entry {
     pub fn is_sealed(&self) -> bool {
         self.report.is_some() && self.values.is_empty()
     }
-
-    /// A redundant entry is only in memory, until it is assigned.
-    fn is_stored(&self) -> bool {
-        !self.is_redundant || self.epoch.is_some()
-    }
 }
 
 fn assume_single_value() -> bool {
@@ -184,35 +168,28 @@ impl State {
         let mut first_attempts = Vec::new();
         let state = match stored {
             StoredState::New => Some(Self::new(numbering, false)),
-            StoredState::Saved(bytes) => match read_version(bytes, TOKENS_VERSION)? {
+            StoredState::Saved(bytes) => match read_version(bytes, STATE_VERSION)? {
                 Some(1) => decode_state(bytes).map(|old: version_1::State| old.migrate(numbering)),
                 Some(2) => decode_state(bytes).map(version_2::State::migrate),
-                version => match version {
-                    Some(TOKENS_VERSION) => {
-                        decode_state(bytes).map(|(state, drops, trailer, tokens)| {
-                            (Self { tokens, ..state }, drops, trailer)
-                        })
-                    }
-                    _ => decode_state(bytes),
-                }
-                // The state of release 0.3.1 ends after the drops.
-                .or_else(|| {
-                    let (state, drops) = decode_state(bytes).filter(|_| version == Some(3))?;
-                    Some((state, drops, Trailer::default()))
-                })
-                .map(|(mut state, stored_drops, trailer): (Self, _, Trailer)| {
-                    (*drops, first_attempts) = (stored_drops, trailer.first_attempts);
-                    (state.metric_list, state.inactive_named) =
-                        (trailer.metric_list, trailer.named);
-                    let partitions = [&mut state.active]
-                        .into_iter()
-                        .chain(state.inactive.values_mut())
-                        .chain(state.inactive_named.values_mut());
-                    for (partition, extension) in partitions.zip(trailer.extensions) {
-                        partition.restore_extension(extension);
-                    }
-                    state
-                }),
+                version => decode_state(bytes)
+                    // The state of release 0.3.1 ends after the drops.
+                    .or_else(|| {
+                        let (state, drops) = decode_state(bytes).filter(|_| version == Some(3))?;
+                        Some((state, drops, Trailer::default()))
+                    })
+                    .map(|(mut state, stored_drops, trailer): (Self, _, Trailer)| {
+                        (*drops, first_attempts) = (stored_drops, trailer.first_attempts);
+                        (state.metric_list, state.inactive_named) =
+                            (trailer.metric_list, trailer.named);
+                        let partitions = [&mut state.active]
+                            .into_iter()
+                            .chain(state.inactive.values_mut())
+                            .chain(state.inactive_named.values_mut());
+                        for (partition, extension) in partitions.zip(trailer.extensions) {
+                            partition.restore_extension(extension);
+                        }
+                        state
+                    }),
             },
             StoredState::Lost => None,
         };
@@ -252,18 +229,13 @@ impl State {
             .flat_map(Partition::iterate_first_attempts);
         let attempts = Vec::from_iter(attempts);
         // Release 0.3.1 can open a state without named schedules, and ignores what follows the drops.
-        let version = if named.is_empty() {
-            3
-        } else {
-            SCHEDULES_VERSION
-        };
+        let version = if named.is_empty() { 3 } else { STATE_VERSION };
         let partitions = [&self.active]
             .into_iter()
             .chain(self.inactive.values())
             .chain(named.values().copied());
         if named.is_empty()
             && attempts.is_empty()
-            && self.tokens.is_empty()
             && self.metric_list.is_none()
             && !partitions.clone().any(Partition::has_extension)
         {
@@ -271,10 +243,7 @@ impl State {
         }
         let extensions = Vec::from_iter(partitions.map(Partition::build_extension));
         let trailer = (&self.metric_list, &named, attempts, extensions);
-        match self.tokens.is_empty() {
-            true => encode_state(version, &(self, drops, trailer)),
-            false => encode_state(TOKENS_VERSION, &(self, drops, trailer, &self.tokens)),
-        }
+        encode_state(version, &(self, drops, trailer))
     }
 
     /// Iterates over the partitions of the configured schedules, the default one first.
@@ -302,7 +271,7 @@ impl State {
 
     /// Erases every value, report and secret. The pinned epochs remain.
     pub fn erase_partitions(&mut self) {
-        (self.metric_list, self.tokens) = Default::default();
+        self.metric_list = None;
         self.iterate_partitions_mut()
             .for_each(Partition::erase_content);
         let inactive = self
@@ -344,7 +313,6 @@ impl State {
             named: Vec::new(),
             inactive_named: BTreeMap::new(),
             metric_list: None,
-            tokens: Tokens::default(),
         }
     }
 

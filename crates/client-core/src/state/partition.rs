@@ -113,7 +113,6 @@ impl Partition {
             uptime_ms,
             is_restored_single_value: false,
             is_redundant,
-            is_copied: false,
             earliest_epoch: self.get_pinned_key().map(|key| key.epoch),
             epoch: None,
             report: None,
@@ -131,26 +130,8 @@ impl Partition {
         self.erase_unused_state();
     }
 
-    /// Drops the unassigned measurements of `metric` that follow the current epoch's one value.
-    fn drop_further_single_values(&mut self, metric: &Metric, drops: &mut Drops) {
-        if metric.mode() != Mode::AllValues
-            && let Some((&epoch, current)) = self.epochs.last_key_value()
-            && let Some(secret) = &current.secret
-            && let Some(queue) = self.queues.get_mut(&metric.id())
-        {
-            let mark = derive_mark(metric, secret);
-            let mut has_value = current.shares.contains_share(&mark)
-                || queue.iter().any(|entry| entry.epoch == Some(epoch));
-            queue.retain(|entry| {
-                let is_kept = entry.epoch.is_some() || !std::mem::replace(&mut has_value, true);
-                drops.extend((!is_kept).then_some((metric.id(), DropReason::AlreadyRecorded)));
-                is_kept
-            });
-        }
-    }
-
     /// Assigns each measurement of `metrics` whose randomness is cached to the current epoch.
-    /// Removes those that a metric's mode excludes, and copies the others to its further orders.
+    /// Removes those that a metric's mode excludes.
     /// Returns one batch of the OPRF inputs that the others lack. Every metric contributes its oldest
     /// measurements first, so that the backlog of one does not delay the others.
     pub fn assign_measurements<'a>(
@@ -158,20 +139,26 @@ impl Partition {
         metrics: impl Iterator<Item = &'a Metric>,
         drops: &mut Drops,
     ) -> Vec<Vec<u8>> {
-        if (self.epochs.values().next_back()).is_none_or(|current| current.secret.is_none()) {
+        let Some((&epoch, current)) = self.epochs.iter_mut().next_back() else {
             return Vec::new();
-        }
-        let metrics = Vec::from_iter(metrics);
-        for metric in &metrics {
-            self.drop_further_single_values(metric, drops);
-            self.copy_to_orders(metric, metric.iterate_orders(metrics.iter().copied()));
-        }
-        // An order may precede its metric in the configuration.
-        (metrics.iter()).for_each(|metric| self.drop_further_single_values(metric, drops));
-        let (&epoch, current) = self.epochs.iter_mut().next_back().expect("it was checked");
-        let secret = current.secret.as_ref().expect("it was checked");
+        };
+        let Some(secret) = &current.secret else {
+            return Vec::new();
+        };
         let mut ranked_inputs = Vec::new();
         for metric in metrics {
+            if metric.mode() != Mode::AllValues
+                && let Some(queue) = self.queues.get_mut(&metric.id())
+            {
+                let mark = derive_mark(metric, secret);
+                let mut has_value = current.shares.contains_share(&mark)
+                    || queue.iter().any(|entry| entry.epoch == Some(epoch));
+                queue.retain(|entry| {
+                    let is_kept = entry.epoch.is_some() || !std::mem::replace(&mut has_value, true);
+                    drops.extend((!is_kept).then_some((metric.id(), DropReason::AlreadyRecorded)));
+                    is_kept
+                });
+            }
             let entries = self.queues.get_mut(&metric.id()).into_iter().flatten();
             for (rank, entry) in entries.filter(|entry| entry.epoch.is_none()).enumerate() {
                 let mut inputs = BTreeSet::new();

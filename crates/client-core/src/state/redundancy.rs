@@ -34,13 +34,9 @@ pub(super) fn serialize_queues<S: Serializer>(
     queues: &BTreeMap<MetricId, VecDeque<Entry>>,
     serializer: S,
 ) -> Result<S::Ok, S::Error> {
+    let is_stored = |entry: &&Entry| !entry.is_redundant || entry.epoch.is_some();
     let stored = (queues.iter())
-        .map(|(id, queue)| {
-            (
-                id,
-                Vec::from_iter(queue.iter().filter(|entry| entry.is_stored())),
-            )
-        })
+        .map(|(id, queue)| (id, Vec::from_iter(queue.iter().filter(is_stored))))
         .filter(|(_, entries)| !entries.is_empty());
     BTreeMap::from_iter(stored).serialize(serializer)
 }

@@ -60,7 +60,6 @@ impl State {
                 report: entry.report,
                 due_ms: None,
                 missed_count: 0,
-                is_copied: false,
             }
         };
         let queues = (self.queues.into_iter())

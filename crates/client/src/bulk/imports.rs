@@ -24,9 +24,6 @@ pub enum UnconfirmedAction {
 pub struct Imports {
     #[serde(skip)]
     current_digest: Option<ContentDigest>,
-    /// The imports that end together with the current one.
-    #[serde(skip)]
-    joined_digests: Vec<ContentDigest>,
     by_digest: BTreeMap<ContentDigest, Import>,
     /// The imports that a release up to 0.3.1 left unfinished.
     migrated_digests: BTreeSet<ContentDigest>,
@@ -96,17 +93,6 @@ impl Imports {
 
     /// Returns the number of measurements that an earlier import of `digest` has sealed.
     pub fn begin_import(&mut self, digest: ContentDigest) -> usize {
-        self.joined_digests.clear();
-        self.select_import(digest)
-    }
-
-    /// Like [`Self::begin_import`], but the current import stays unfinished until this one ends.
-    pub fn continue_import(&mut self, digest: ContentDigest) -> usize {
-        self.joined_digests.extend(self.current_digest);
-        self.select_import(digest)
-    }
-
-    fn select_import(&mut self, digest: ContentDigest) -> usize {
         self.current_digest = Some(digest);
         self.by_digest.retain(|_, import| import.sealed_count > 0);
         self.by_digest.entry(digest).or_default().sealed_count
@@ -144,11 +130,7 @@ impl Imports {
     }
 
     pub fn finish_import(&mut self) {
-        for digest in self
-            .joined_digests
-            .drain(..)
-            .chain(self.current_digest.take())
-        {
+        if let Some(digest) = self.current_digest.take() {
             self.by_digest.remove(&digest);
             self.migrated_digests.remove(&digest);
         }

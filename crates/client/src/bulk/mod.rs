@@ -115,13 +115,12 @@ impl BulkSubmitter {
     /// the same `content` and did not finish, returns how many of its measurements are already
     /// sent. The caller skips those, or they count twice.
     pub fn begin_import<'a>(&mut self, content: impl IntoIterator<Item = &'a str>) -> usize {
-        self.state.imports.begin_import(hash_content(content))
-    }
-
-    /// Like [`Self::begin_import`], for a further part of the current import, such as its measurements in
-    /// another attribute order. [`Self::finish_import`] ends all parts in one write.
-    pub fn continue_import<'a>(&mut self, content: impl IntoIterator<Item = &'a str>) -> usize {
-        self.state.imports.continue_import(hash_content(content))
+        let hasher = content.into_iter().fold(Sha256::new(), |hasher, text| {
+            hasher
+                .chain_update((text.len() as u64).to_le_bytes())
+                .chain_update(text)
+        });
+        self.state.imports.begin_import(hasher.finalize().into())
     }
 
     /// Returns how many measurements the unfinished imports of a release up to 0.3.1 have sent.
@@ -173,9 +172,6 @@ impl BulkSubmitter {
     ///
     /// If any measurement is invalid, none is sent. A failing request is retried for a minute. Each
     /// call waits for several fsyncs and seals on all cores, so pass large slices.
-    ///
-    /// Submit each further attribute order by its own name, and before its metric: a client that has
-    /// reported the metric's single value is left out, because that value may be another.
     pub async fn submit(
         &mut self,
         metric_name: &str,
@@ -239,19 +235,16 @@ impl BulkSubmitter {
                 .iter()
                 .try_for_each(|measurement| metric.validate_values(&measurement.values))?;
             let mut client_ids = HashSet::new();
-            let first_order = metric.find_first_order(&self.config.metrics);
             selected.retain(|measurement| {
                 let (root_secret, client_id) = (self.get_root_secret(), &measurement.client_id);
                 let secret = derive_client_secret(root_secret, client_id);
-                let alias = derive_alias_secret(root_secret, client_id);
-                let has_mark = |mark: &_| self.state.shares.contains_share(mark);
-                let is_unreported = |metric| {
-                    !(alias.iter()).any(|alias| has_mark(&derive_mark(metric, alias)))
-                        && can_report(metric, &secret, has_mark)
-                };
                 client_ids.insert(client_id)
-                    && is_unreported(metric)
-                    && first_order.is_none_or(is_unreported)
+                    && !derive_alias_secret(root_secret, client_id).is_some_and(|alias| {
+                        (self.state.shares).contains_share(&derive_mark(metric, &alias))
+                    })
+                    && can_report(metric, &secret, |mark| {
+                        self.state.shares.contains_share(mark)
+                    })
             });
         }
         if metric.mode() == Mode::DifferentiallyPrivate && !selected.is_empty() {
@@ -499,13 +492,4 @@ fn group_by_values<'a>(
     measurements: &'a [&'a Measurement],
 ) -> impl Iterator<Item = &'a [&'a Measurement]> {
     measurements.chunk_by(|first, second| first.values == second.values)
-}
-
-fn hash_content<'a>(content: impl IntoIterator<Item = &'a str>) -> [u8; 32] {
-    let hasher = content.into_iter().fold(Sha256::new(), |hasher, text| {
-        hasher
-            .chain_update((text.len() as u64).to_le_bytes())
-            .chain_update(text)
-    });
-    hasher.finalize().into()
 }

@@ -154,10 +154,10 @@ async fn offline_client_erases_its_secrets_at_the_close_and_never_renews_them() 
     let original_size_bytes = read_size_bytes();
     mock.lock().unreachable_pattern = Some("invalid");
     // The secret, and for each of two layers a cache key, an OPRF output and a share ID.
-    // The list of sent measurements, with what surrounds it, has 31 bytes.
+    // The list of sent measurements, with what surrounds it, has 30 bytes.
     for (error_ms, erased_bytes) in [
         (7 * DAY_MS - 5000, 0),
-        (7 * DAY_MS, 32 + 2 * (32 + 64 + 16) + 31),
+        (7 * DAY_MS, 32 + 2 * (32 + 64 + 16) + 30),
     ] {
         mock.lock().client_clock_error_ms = error_ms;
         client.process_pending().await;

@@ -153,7 +153,6 @@ impl Fixture {
             Some(FULL_LIST_QUERY),
             RelayFeatures {
                 forwards_evaluations: true,
-                ..RelayFeatures::default()
             },
         )
     }

@@ -7,7 +7,6 @@ use asterism_cluster_api::{
     AdminCommand, Cause, CauseCode, EpochVector, MetricAnnotations, MetricRecord,
 };
 use asterism_protocol::{Metric, MetricId};
-use asterism_storage::FormatVersion;
 
 use super::{Change, Metadata};
 
@@ -187,12 +186,7 @@ impl Metadata {
             let close_ms = self.settings.schedule.close_ms(last_epochs.get_default());
             last_epoch = last_epoch.max(schedule.epoch_at(close_ms));
         }
-        // A member of an earlier release would apply this change to the named metric alone.
-        let orders = (metric.iterate_orders(&self.metrics))
-            .filter(|_| self.cluster_version >= FormatVersion::V5);
-        for id in Vec::from_iter(orders.map(|order| order.metric.id()).chain([metric_id])) {
-            self.retired_metrics.entry(id).or_insert(last_epoch);
-        }
+        self.retired_metrics.entry(metric_id).or_insert(last_epoch);
         Ok(())
     }
 
@@ -282,6 +276,8 @@ mod tests {
 
     #[test]
     fn declarations_are_encoded_from_version_5_and_need_it() {
+        use asterism_storage::FormatVersion;
+
         use crate::version::Versioned;
 
         let declared = MetricAnnotations {
@@ -382,25 +378,6 @@ mod tests {
             let result = metadata.register_metrics(vec![metric.unwrap()]);
             let message = result.err().unwrap_or("accepted".into());
             assert!(message.contains(expected), "{attribute_names}: {message}");
-        }
-    }
-
-    #[test]
-    fn metric_is_retired_with_its_orders_and_an_order_by_itself() {
-        let attributes = ["a", "b", "c"].map(|name| Attribute::new(name, 1));
-        let metric = Metric::new("theme", 50, attributes.into()).unwrap();
-        let orders = ["b", "c"].map(|name| metric.derive_order(&[name]).unwrap());
-        for (version, name, expected_count) in [
-            (FormatVersion::V5, "theme", 3),
-            (FormatVersion::V5, "theme.by.b", 1),
-            (FormatVersion::V4, "theme", 1),
-        ] {
-            let mut metadata = create_metadata(3, None).unwrap();
-            metadata.cluster_version = version;
-            let metrics = [metric.clone()].into_iter().chain(orders.clone());
-            metadata.register_metrics(metrics.collect()).unwrap();
-            metadata.retire_metric(name).unwrap();
-            assert_eq!(metadata.retired_metrics.len(), expected_count, "{name}");
         }
     }
 

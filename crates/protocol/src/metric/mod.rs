@@ -1,7 +1,6 @@
 //! Metric definitions, their limits and their digests.
 
 mod encoding;
-mod orders;
 
 use std::fmt;
 use std::hash::{Hash, Hasher};
@@ -10,7 +9,6 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-pub use self::orders::{AttributeOrder, OrderError};
 use crate::attribute::intern_labels;
 use crate::report::{copy_prefix, encode_length};
 use crate::{

@@ -66,7 +66,6 @@
  * @property {Matching} [matching]
  * @property {{attributes: string[], is_contradicted: boolean}} [constancy]
  * @property {boolean} [has_hidden_rows]
- * @property {{metric: string, attributes: string[], missing_reports: number}} [order]
  * @property {{population: string, population_clients: number, rate: Bounds}} [return_rate]
  * @property {string | null} next_cursor
  */

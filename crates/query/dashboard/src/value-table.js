@@ -18,11 +18,9 @@ import { renderValue } from "./value.js";
  * @param {Set<string>} newValues
  */
 export function updateValueTable(view, page, trendValues, newValues) {
-  const ownNames = view.metric.attributes.map(({ name }) => name);
-  const names = page.order?.attributes ?? ownNames;
-  const summedNames = names
-    .slice(0, names.indexOf(page.attribute))
-    .filter((name) => ownNames.indexOf(name) >= view.route.prefix.length)
+  const summedNames = view.metric.attributes
+    .slice(view.route.prefix.length, view.attributeIndex)
+    .map(({ name }) => name)
     .filter(
       (name) => view.route.filter.filter((text) => splitFilter(text).name === name).length !== 1,
     );
@@ -113,7 +111,7 @@ export function updateValueTable(view, page, trendValues, newValues) {
  * @param {ValuesPage} page
  */
 function listDefinitions({ metric, route }, page) {
-  const { revealed, sealed, constancy, order } = page;
+  const { revealed, sealed, constancy } = page;
   const parent = page.matching ? null : page.parent;
   const hiddenNote =
     page.has_hidden_rows &&
@@ -132,9 +130,6 @@ function listDefinitions({ metric, route }, page) {
   const totalReports = parent?.reports ?? page.metric_reports?.accepted;
   const base = totalReports === undefined ? "reports" : formatQuantity(totalReports, "report");
   const sentences = [
-    order && `The values are from the order ${order.attributes.join(", ")}.`,
-    !!order?.missing_reports &&
-      `It lacks ${formatQuantity(order.missing_reports, "report")} of this metric. They count as sealed, and the metric ${order.metric} leaves them out.`,
     parent &&
       rowClientCount > parent.clients &&
       `The rows sum to ${formatInteger(rowClientCount)} clients, more than the ${formatInteger(parent.clients)} above, because a client that changed its answer counts in each of its rows.`,

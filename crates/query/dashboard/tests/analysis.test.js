@@ -93,38 +93,6 @@ test("two branches are compared by their mean, with or without a filter", async 
   await expectMatch(page, "#comparison", /Baseline\s+1\s+Treatment\s+3\s/);
 });
 
-test("a filter and a comparison are answered from a further attribute order", async (context) => {
-  const attributes = ["device", "country", "sync"];
-  const definition = `[[metric]]
-    name = "features"
-    mode = "single_value"
-    attributes = [${attributes.map((name) => `{ name = "${name}" }`).join(", ")}]\n`;
-  // These clients are of a build without the order.
-  await cluster.applyMetrics(definition);
-  await cluster.submitGroups("features", attributes, [[10, "a", "de", "yes"]]);
-  await cluster.applyMetrics(`${definition} orders = [["country", "sync"]]`);
-  const groups = ["a", "b", "c", "d"].flatMap((device) => [
-    [20, device, "de", "yes"],
-    [40, device, "de", "no"],
-    [40, device, "fr", "yes"],
-    [20, device, "fr", "no"],
-  ]);
-  await cluster.submitGroups("features", attributes, groups);
-  const page = await openPage(context, cluster, "metric=features&attribute=sync");
-  await page.getByLabel("Compare by").selectOption("country");
-  await expectMatch(page, "#comparison .badge >> nth=0", /higher|lower/);
-  await page.getByLabel("Attribute to filter").selectOption("country");
-  await page.getByLabel("Value to filter by").fill("de");
-  await page.getByText("Add filter").click();
-  await expectTexts(page, CLIENTS, ["≥160", "≥80"]);
-  await expectTexts(page, "#trend .figures > :first-child", ["≥160", "≥80"]);
-  await expectMatch(page, "#table-notes", /from the order country, sync\. It lacks 10 reports/);
-  await checkLayouts(page, "order");
-  await page.locator("#metric-list").getByText("features.by.country.sync").click();
-  await expectTexts(page, CLIENTS, ["240", "240"]);
-  await checkLayouts(page, "order-by-itself");
-});
-
 test("a hidden row leaves an open page, and stays counted in its parent", async (context) => {
   const page = await openPage(context, cluster, "metric=trial&prefix=de");
   await expectTexts(page, VALUES, ["control", "<b>a=b</b>"]);

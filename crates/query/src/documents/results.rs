@@ -161,9 +161,6 @@ pub struct ValuesPage {
     /// True if hidden rows count as sealed.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_hidden_rows: bool,
-    /// Only if `values` are from a further attribute order of the metric.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub order: Option<AnsweringOrder>,
     /// [`EpochSummary::measured`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub measured: Option<Period>,
@@ -304,15 +301,4 @@ pub struct TrendFigures {
     /// A bound is `None` if it is unknown. For estimates, it is a 95% confidence interval.
     #[serde(default)]
     pub change: Interval<Option<f64>>,
-}
-
-/// The further attribute order that has given the tightest bounds.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-pub struct AnsweringOrder {
-    /// The name of the metric that has its reports.
-    pub metric: String,
-    /// The names of its attributes.
-    pub attributes: Vec<String>,
-    /// The reports of the first order that it lacks. They count as sealed.
-    pub missing_reports: u64,
 }

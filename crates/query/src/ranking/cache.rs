@@ -4,7 +4,7 @@
 //! not closed answers only requests that arrived before its scan started, requests that continue
 //! from its cursor, and requests that explicitly accept older counts.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -18,7 +18,7 @@ use super::snapshot::ScanRequest;
 use super::{Selection, Snapshot, SnapshotVersion};
 use crate::documents::EpochSummary;
 use crate::error::QueryError;
-use crate::scan::{HiddenPatterns, ScanPool};
+use crate::scan::ScanPool;
 use crate::source::MetricSource;
 
 const MAX_SNAPSHOT_COUNT: usize = 1024;
@@ -46,8 +46,7 @@ struct CacheKey {
     selection: Selection,
     /// An operator can change both at any time.
     constants: DepthSet,
-    /// Those of each attribute order.
-    hidden_rows: Arc<[HiddenPatterns]>,
+    hidden_rows: BTreeSet<Vec<String>>,
 }
 
 /// Which older snapshots a request accepts.
@@ -93,14 +92,6 @@ impl RankingCache {
             ..
         } = source.epoch.summary;
         let constants = source.list_constant_depths().collect();
-        let orders = source
-            .list_orders()
-            .into_iter()
-            .map(|(order, _)| order.metric_index);
-        let hidden_rows = Arc::from_iter(
-            (orders.chain([source.metric_index]))
-                .map(|index| HiddenPatterns::collect(&source.epoch, index)),
-        );
         let keys = Vec::from_iter(selections.iter().map(|selection| CacheKey {
             epoch,
             generation: source.epoch.generation,
@@ -110,7 +101,7 @@ impl RankingCache {
             metric_index: source.metric_index,
             selection: selection.clone(),
             constants,
-            hidden_rows: hidden_rows.clone(),
+            hidden_rows: source.get_record().hidden_rows.clone(),
         }));
         let has_version = |snapshot: &Snapshot| Some(snapshot.version()) == freshness.version;
         let is_fresh = |snapshot: &Snapshot| {

@@ -31,11 +31,6 @@ impl SnapshotVersion {
         Self(u64::from(digest) << 32 | u64::from(client_count as u32))
     }
 
-    /// Returns the version of a snapshot that has this one's values, and some totals of `other`.
-    pub fn combine(self, other: Self) -> Self {
-        Self::new(self.0, &(self, other))
-    }
-
     /// Counts only increase, so an equal sum of `clients` implies the same values in the same order.
     pub fn has_same_order(self, other: Self) -> bool {
         self.0 as u32 == other.0 as u32

@@ -41,16 +41,6 @@ impl Selection {
         selection
     }
 
-    /// Returns the same selection in an order whose attributes have `attribute_indexes` in this one, or
-    /// `None` if that order lacks a selected attribute.
-    pub fn reorder(&self, attribute_indexes: &[usize]) -> Option<Self> {
-        let convert_depth = |depth: usize| {
-            let index = (attribute_indexes.iter()).position(|index| index + 1 == depth)?;
-            Some(index + 1)
-        };
-        self.convert_depths(|depth, _| convert_depth(depth))
-    }
-
     /// Returns the selection in another metric. `convert_depth` gets each used depth with its permitted
     /// values, which are empty for the listed attribute, and returns that attribute's depth there.
     pub fn convert_depths(

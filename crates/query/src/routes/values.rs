@@ -165,7 +165,6 @@ fn build_page(request: PageRequest, snapshot: &Snapshot) -> Result<ValuesPage, Q
         matching,
         constancy: snapshot.constancy.clone(),
         has_hidden_rows: snapshot.has_hidden_rows,
-        order: snapshot.order.clone(),
         state: snapshot.summary.state,
         is_incomplete: snapshot.summary.is_incomplete,
         is_stale: source.epoch.summary.is_stale,

@@ -15,7 +15,6 @@ use asterism_shard::ShardId;
 use asterism_shard::row_key::{self, RowKeyParts};
 
 use self::cursor::ShardCursor;
-pub use self::hidden::HiddenPatterns;
 use self::hidden::HiddenRows;
 use self::loser_tree::LoserTree;
 pub use self::pool::ScanPool;
@@ -35,8 +34,11 @@ pub fn scan_rows(
 ) -> Result<(), QueryError> {
     // Every key starts with the index of its metric.
     let metric_index = keys.start.first_chunk().ok_or(INVALID_ROW_KEY)?;
-    let patterns = HiddenPatterns::collect(source, u32::from_be_bytes(*metric_index));
-    let hidden_rows = HiddenRows::new(&patterns);
+    let hidden_rows = HiddenRows::new(
+        &source
+            .get_record(u32::from_be_bytes(*metric_index))
+            .hidden_rows,
+    );
     let visit_row = |key: RowKeyParts<'_>, counts| match hidden_rows.covers_row(&key.values) {
         true => Ok(()),
         false => visit_row(key, counts),

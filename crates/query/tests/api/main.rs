@@ -10,7 +10,6 @@ mod fixture;
 mod hidden_rows;
 mod memory_cluster;
 mod openapi;
-mod orders;
 mod plaintext;
 mod s3;
 mod scopes;

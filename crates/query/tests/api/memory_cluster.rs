@@ -22,7 +22,7 @@ pub struct MemoryCluster {
     view: watch::Sender<Arc<ClusterView>>,
     shard_count: u16,
     rows: Mutex<BTreeMap<(Epoch, ShardId), ShardRows>>,
-    metric_counters: Mutex<BTreeMap<(Epoch, ShardId, u32), MetricCounters>>,
+    metric_counters: Mutex<BTreeMap<(Epoch, ShardId), MetricCounters>>,
     /// The answer of every shard.
     pub delta_progress: Mutex<asterism_shard::DeltaProgress>,
     pub progress_read_count: AtomicUsize,
@@ -154,14 +154,10 @@ impl MemoryCluster {
 
     /// Sets the totals of every metric. An epoch without them is like one of release 0.1.
     pub fn set_metric_counters(&self, epoch: u32, counters: MetricCounters) {
-        self.set_counters_of_metric(epoch, 0, counters);
-    }
-
-    pub fn set_counters_of_metric(&self, epoch: u32, metric_index: u32, counters: MetricCounters) {
         let epoch = Epoch::new(epoch);
         self.metric_counters
             .lock()
-            .insert((epoch, ShardId(0), metric_index), counters);
+            .insert((epoch, ShardId(0)), counters);
         self.update_view(|view| view.epochs.get_mut(&epoch).unwrap().has_metric_counters = true);
     }
 
@@ -231,11 +227,11 @@ impl Cluster for MemoryCluster {
             self.progress_read_count.fetch_add(1, SeqCst);
             return Ok(ShardResponse::DeltaProgress(progress));
         }
-        if let ShardQuery::MetricCounters(metric_index) = query {
+        if let ShardQuery::MetricCounters(_) = query {
             let counters = *self
                 .metric_counters
                 .lock()
-                .entry((epoch, shard, metric_index))
+                .entry((epoch, shard))
                 .or_default();
             return Ok(ShardResponse::MetricCounters(Some(counters)));
         }

@@ -18,18 +18,8 @@ pub fn publish_reports<'a, Text: AsRef<[u8]> + Ord>(
     epoch: u32,
     reports: &'a [Report<Text>],
 ) -> Vec<&'a [Text]> {
-    publish_metric_reports(fixture, epoch, 0, reports)
-}
-
-pub fn publish_metric_reports<'a, Text: AsRef<[u8]> + Ord>(
-    fixture: &Fixture,
-    epoch: u32,
-    metric_index: u32,
-    reports: &'a [(usize, impl AsRef<[Text]>)],
-) -> Vec<&'a [Text]> {
     let mut rows = BTreeMap::<_, (BTreeSet<_>, u64)>::new();
     for (client, values) in reports {
-        let values = values.as_ref();
         for depth in 1..=values.len() {
             let (clients, report_count) = rows.entry(&values[..depth]).or_default();
             clients.insert(client);
@@ -40,15 +30,11 @@ pub fn publish_metric_reports<'a, Text: AsRef<[u8]> + Ord>(
     let mut counters = MetricCounters::default();
     for (index, (values, (clients, report_count))) in rows.iter().enumerate() {
         let counts = (clients.len() as u64, *report_count);
-        fixture
-            .cluster
-            .add_metric_row(epoch, metric_index, index, values, counts);
+        fixture.cluster.add_row(epoch, index, values, counts);
         counters.counted += if values.len() == 1 { counts.1 } else { 0 };
     }
     counters.sealed = reports.len() as u64 - counters.counted;
-    fixture
-        .cluster
-        .set_counters_of_metric(epoch, metric_index, counters);
+    fixture.cluster.set_metric_counters(epoch, counters);
     rows.into_keys().collect()
 }
 

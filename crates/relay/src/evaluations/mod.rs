@@ -70,26 +70,22 @@ impl EvaluationForwarder {
         })
     }
 
-    /// Returns the evaluations of one client's `elements`. It has no `address` if a token pays.
+    /// Returns the evaluations of one client's `elements`.
     pub async fn evaluate_elements(
         &self,
         epoch: Epoch,
         elements: Bytes,
-        address: Option<ClientAddress>,
+        address: ClientAddress,
     ) -> Result<Bytes, Problem> {
         let to_problem =
             |error: OprfError| Problem::new(StatusCode::BAD_REQUEST, error.to_string());
         let element_count = count_elements(&elements).map_err(to_problem)?;
-        if let Some(address) = address {
-            (self.limiter)
-                .acquire_tokens(address, element_count, self.start_time.elapsed())
-                .map_err(build_quota_refusal)?;
-        }
+        (self.limiter)
+            .acquire_tokens(address, element_count, self.start_time.elapsed())
+            .map_err(build_quota_refusal)?;
         let result = self.merger.submit_elements(epoch, elements).await;
-        if let (Err(_), Some(address)) = (&result, address) {
-            self.limiter.release_tokens(address, element_count);
-        }
-        let response = result?;
+        let response =
+            result.inspect_err(|_| self.limiter.release_tokens(address, element_count))?;
         // An invalid element costs the replica as much as a valid one, so it spends quota.
         reject_invalid_elements(&response).map_err(to_problem)?;
         Ok(response)

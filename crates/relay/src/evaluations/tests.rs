@@ -103,7 +103,7 @@ async fn send_elements(
 ) -> u16 {
     let elements = Bytes::from(vec![client_id; 32 * element_count]);
     let address = IpAddr::from([192, 0, 2, client_id]).into();
-    let result = forwarder.evaluate_elements(Epoch::new(epoch), elements.clone(), Some(address));
+    let result = forwarder.evaluate_elements(Epoch::new(epoch), elements.clone(), address);
     let result = result.await.map(|response| assert_eq!(response, elements));
     result.map_or_else(|problem| problem.to_response().status().as_u16(), |()| 200)
 }

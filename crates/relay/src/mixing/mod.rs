@@ -7,13 +7,11 @@ mod environment;
 mod name;
 mod peers;
 mod sync;
-mod tokens;
 
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use asterism_enrollment::{EnrollmentConfig, TokenGate};
 use asterism_http::{Method, OCTET_STREAM, Problem, Request, Response, StatusCode, build_response};
 use asterism_protocol::{Epoch, ProblemType};
 use asterism_spool::{PeerError, Refusal, Spool};
@@ -21,13 +19,11 @@ use asterism_storage::{OsDisk, StorageError};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, family::Family};
-use prometheus_client::registry::Registry;
 use tokio_util::sync::CancellationToken;
 
 use self::configuration_store::{ConfigurationStore, read_clocks};
 use self::environment::RelayEnvironment;
 use self::peers::{NAME_PATH, Peers, SPOOL_PATH_PREFIX, WARM_UP_PATH, read_message};
-use self::tokens::CLAIMS_PATH_PREFIX;
 use crate::gateways::Gateways;
 use crate::routes::{build_unavailable, mark_as_refusal};
 use crate::{MixingConfig, RelayError};
@@ -37,8 +33,6 @@ pub(crate) struct Mixing {
     pub configurations: Arc<ConfigurationStore>,
     /// The requests and health checks that the spool has refused with 503, by `reason`.
     pub refusals: Family<[(&'static str, &'static str); 1], Counter>,
-    /// `None` while session tokens are off.
-    pub tokens: Option<TokenGate>,
     environment: Arc<RelayEnvironment>,
     /// `version` and `is_synchronized` of the latest directive.
     committed_state: Mutex<Option<(u64, bool)>>,
@@ -49,10 +43,8 @@ pub(crate) struct Mixing {
 impl Mixing {
     pub fn start(
         config: &MixingConfig,
-        enrollment: &EnrollmentConfig,
         data_directory: &Path,
         gateways: Arc<Gateways>,
-        registry: &mut Registry,
         shutdown: CancellationToken,
     ) -> Result<Self, RelayError> {
         let disk =
@@ -64,9 +56,7 @@ impl Mixing {
         let peers = Peers::new(&config)?;
         let environment = Arc::new(RelayEnvironment { peers, gateways });
         let (disk, settings) = (Arc::new(disk), config.to_spool_settings());
-        let network = Some((config.name.clone(), environment.clone() as _));
         Ok(Self {
-            tokens: TokenGate::open(enrollment, data_directory, network, registry)?,
             configurations: ConfigurationStore::load(disk.clone(), settings.max_delay)?.into(),
             spool: Spool::start(settings, disk, environment.clone(), shutdown)?,
             refusals: Family::default(),
@@ -134,9 +124,6 @@ impl Mixing {
         let (peers, path) = (&self.environment.peers, request.uri().path());
         if path == "/healthz" {
             return self.serve_health();
-        }
-        if path.strip_prefix(CLAIMS_PATH_PREFIX) == Some(&peers.own_name) {
-            return self.answer_claims(request).await;
         }
         let is_for_spool = path.strip_prefix(SPOOL_PATH_PREFIX) == Some(&peers.own_name);
         if request.method() != Method::POST

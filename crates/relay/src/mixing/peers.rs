@@ -87,28 +87,19 @@ impl Peers {
 
     /// Returns the answer of the spool of the relay `name` to the concatenation of `message`.
     pub async fn call_peer(&self, name: &str, message: Vec<Bytes>) -> Option<Bytes> {
-        let path = [SPOOL_PATH_PREFIX, name].concat();
-        let result = self.post_message(name, &path, message).await;
-        self.health.record_result(name, result)
-    }
-
-    /// Posts the concatenation of `message` to `path` of the relay `name`.
-    pub async fn post_message(
-        &self,
-        name: &str,
-        path: &str,
-        message: Vec<Bytes>,
-    ) -> Result<Bytes, Failure> {
-        let url = self.resolve_name(name).await?;
-        let headers = self.build_headers();
-        (self.connections).start_warm_ups(&url, WARM_UP_PATH, &headers);
-        let response = (self.connections)
-            .post_request(&url, path, headers, message)
-            .await?;
-        if response.status() == StatusCode::NOT_FOUND {
-            self.urls_by_name.lock().remove(name);
-        }
-        Ok(check_status(response.into()).await?.bytes().await?)
+        let result = async {
+            let (url, path) = (self.resolve_name(name).await?, [SPOOL_PATH_PREFIX, name]);
+            let headers = self.build_headers();
+            (self.connections).start_warm_ups(&url, WARM_UP_PATH, &headers);
+            let response = (self.connections)
+                .post_request(&url, &path.concat(), headers, message)
+                .await?;
+            if response.status() == StatusCode::NOT_FOUND {
+                self.urls_by_name.lock().remove(name);
+            }
+            Ok(check_status(response.into()).await?.bytes().await?)
+        };
+        self.health.record_result(name, result.await)
     }
 
     /// Checks the token of a peer's `request`, and records its sender's URL.

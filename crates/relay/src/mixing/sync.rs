@@ -80,11 +80,6 @@ impl Mixing {
         {
             let mut state = self.committed_state.lock();
             *state = (*state).max(Some((directive.version, directive.is_synchronized)));
-            if let Some(homes) = self.tokens.as_ref().and_then(|gate| gate.homes())
-                && state.is_some_and(|(version, _)| version == directive.version)
-            {
-                homes.set_relays(&directive.relays);
-            }
         }
         (self.configurations.cache.lock()).observe_epochs(directive.epochs.keys().copied());
         self.spool.handle_directive(directive, request_time);

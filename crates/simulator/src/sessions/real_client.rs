@@ -184,7 +184,7 @@ impl RecordingTransport {
         for request in self.requests.lock().drain(..) {
             let mut traffic = match request.service {
                 Service::Randomness => statistics.randomness.borrow_mut(),
-                Service::Collector | Service::Issuer => statistics.relays.borrow_mut(),
+                Service::Collector => statistics.relays.borrow_mut(),
             };
             traffic.request_count += 1;
             if request.failure.is_some() {

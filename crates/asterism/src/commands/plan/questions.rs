@@ -21,8 +21,6 @@ pub struct Questions {
 #[derive(Serialize)]
 pub struct ProposedOrder<'a> {
     attributes: Vec<&'a str>,
-    /// The given order reveals less for one of its questions.
-    is_further_order: bool,
     questions: Vec<QuestionCoverage<'a>>,
 }
 
@@ -112,10 +110,6 @@ impl Questions {
         let proposals = propose_orders(&self.attribute_lists).into_iter();
         Vec::from_iter(proposals.map(|proposal| ProposedOrder {
             attributes: list_names(&proposal.order),
-            is_further_order: (proposal.questions.iter()).any(|&index| {
-                let attributes = &self.attribute_lists[index];
-                attributes.iter().any(|&own| own >= attributes.len())
-            }),
             questions: proposal.questions.iter().map(estimate_question).collect(),
         }))
     }
@@ -163,17 +157,7 @@ pub fn print_proposals(proposals: &[ProposedOrder]) -> Result<()> {
         ))?;
         proposal.questions.iter().try_for_each(print_question)?;
     }
-    let further_proposals = proposals
-        .iter()
-        .filter(|proposal| proposal.is_further_order);
-    let orders = Vec::from_iter(further_proposals.map(|proposal| proposal.attributes.clone()));
-    if orders.is_empty() {
-        return Ok(());
-    }
-    print_line(format_args!(
-        "\nTo collect them beside the given order, add this line to the metric:\norders = {}",
-        toml::Value::from(orders)
-    ))
+    Ok(())
 }
 
 fn print_question(question: &QuestionCoverage) -> Result<()> {

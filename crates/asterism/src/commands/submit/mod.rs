@@ -9,11 +9,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Result, anyhow, ensure};
 use asterism_client::{BulkSubmitter, ClientConfig, ClientError, UnconfirmedAction};
 use asterism_cluster_api::ClusterStatus;
 use asterism_deployment::ClusterFile;
-use asterism_protocol::{AttributeOrder, Epoch, Metric, ScheduleId};
+use asterism_protocol::{Epoch, Metric, ScheduleId};
 use asterism_query::documents::EpochDocument;
 use clap::{Args, ValueEnum};
 
@@ -77,13 +77,6 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         return print_line("The clients' secrets and unsent reports were erased.");
     };
     let metric = client.find_metric(&metric_name).await?;
-    let list = client.list_metrics().await?;
-    if let Some(first_order) = metric.find_first_order(&list.metrics) {
-        bail!(
-            "{metric_name} is a further attribute order; submit the metric {}, which sends all of its orders",
-            first_order.name()
-        );
-    }
     let epoch = find_current_epoch(&client.get_status().await?, &metric)?;
     let store_path = SubmitStore::new(directory, epoch.schedule_id()).store_path;
     let mut notations = IdNotations::load(&store_path, &metric, epoch)?;
@@ -98,18 +91,11 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             ))
         });
     }
-    let active_metrics = (list.metrics.iter()).filter(|own| !list.retired.contains_key(own.name()));
-    let mut orders = Vec::from_iter(metric.iterate_orders(active_metrics));
-    orders.push(AttributeOrder {
-        metric: &metric,
-        attribute_indexes: (0..metric.attributes().len()).collect(),
-    });
-    let metrics = orders.iter().map(|order| order.metric.clone()).collect();
-    let mut submitter = create_submitter(directory, &client, metrics).await?;
+    let mut submitter = create_submitter(directory, &client, &metric).await?;
     if let Some(error) = submitter.resumption_error() {
         eprintln!("Reports of an interrupted run were refused: {error}");
     }
-    let sent_count = submitter.begin_import(rows.iterate_fields().chain([metric.name()]));
+    let mut sent_count = submitter.begin_import(rows.iterate_fields().chain([metric.name()]));
     let migrated_count = submitter.get_migrated_import_count();
     if sent_count == 0 && migrated_count > 0 {
         ensure!(
@@ -121,31 +107,8 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         );
         submitter.dismiss_migrated_import();
     }
-    for order in &orders {
-        let sent_count =
-            resume_order(&mut submitter, order.metric, &rows, arguments.unconfirmed).await?;
-        if sent_count < rows.len() {
-            notations.save()?;
-            send_rows(&mut submitter, order, &rows, sent_count).await?;
-        }
-    }
-    // After any failure the command is repeated, so the import ends last, and its end cannot fail it.
-    if let Err(error) = submitter.finish_import() {
-        tracing::warn!(%error, "the next run with this file may send nothing");
-    }
-    Ok(())
-}
-
-/// Starts the part of the import for one attribute order. Returns the rows that earlier runs have handled.
-async fn resume_order(
-    submitter: &mut BulkSubmitter,
-    metric: &Metric,
-    rows: &Rows,
-    unconfirmed: Option<UnconfirmedArgument>,
-) -> Result<usize> {
-    let mut sent_count = submitter.continue_import(rows.iterate_fields().chain([metric.name()]));
     let unconfirmed_count = match submitter.confirm_reports(metric.name()).await {
-        Err(ClientError::Unconfirmed(indexes)) if let Some(action) = unconfirmed => {
+        Err(ClientError::Unconfirmed(indexes)) if let Some(action) = arguments.unconfirmed => {
             sent_count = submitter.resolve_unconfirmed(match action {
                 UnconfirmedArgument::Resend => UnconfirmedAction::Resend,
                 UnconfirmedArgument::Skip => UnconfirmedAction::Skip,
@@ -166,27 +129,30 @@ async fn resume_order(
             sent_count - unconfirmed_count
         ))?;
     }
-    Ok(sent_count)
+    if sent_count < rows.len() {
+        notations.save()?;
+        send_rows(&mut submitter, &metric, &rows, sent_count).await?;
+    }
+    // After any failure the command is repeated, so the import ends last, and its end cannot fail it.
+    if let Err(error) = submitter.finish_import() {
+        tracing::warn!(%error, "the next run with this file may send nothing");
+    }
+    Ok(())
 }
 
 async fn send_rows(
     submitter: &mut BulkSubmitter,
-    order: &AttributeOrder<'_>,
+    metric: &Metric,
     rows: &Rows,
     first_index: usize,
 ) -> Result<()> {
-    let (metric, earlier_excluded_count) = (order.metric, submitter.excluded_count());
     let remaining_count = rows.len() - first_index;
     let bar = create_progress_bar(remaining_count as u64, "reports");
     let chunk_row_count = CHUNK_SIZE_BYTES / metric.report_size_bytes();
     let mut epochs = BTreeSet::new();
     for start_index in (first_index..rows.len()).step_by(chunk_row_count) {
         let indexes = (start_index..rows.len()).take(chunk_row_count);
-        let chunk = Vec::from_iter(indexes.map(|index| {
-            let mut measurement = rows.get_measurement(index);
-            measurement.values = order.select_values(&measurement.values);
-            measurement
-        }));
+        let chunk: Vec<_> = indexes.map(|index| rows.get_measurement(index)).collect();
         let result = submitter.submit(metric.name(), &chunk).await;
         epochs.insert(result.map_err(|error| {
             describe_failure(error).context(format!("the first {start_index} rows were handled"))
@@ -194,7 +160,7 @@ async fn send_rows(
         bar.inc(chunk.len() as u64);
     }
     drop(bar);
-    let excluded_count = submitter.excluded_count() - earlier_excluded_count;
+    let excluded_count = submitter.excluded_count();
     let omitted_count = excluded_count + rows.omitted_count;
     if omitted_count > 0 {
         let mode = metric.mode().as_str();
@@ -239,10 +205,10 @@ fn find_current_epoch(status: &ClusterStatus, metric: &Metric) -> Result<Epoch> 
 async fn create_submitter(
     directory: &Path,
     client: &OperatorClient,
-    metrics: Vec<Metric>,
+    metric: &Metric,
 ) -> Result<BulkSubmitter> {
     let status = client.get_status().await?;
-    let epoch = find_current_epoch(&status, &metrics[0])?;
+    let epoch = find_current_epoch(&status, metric)?;
     let store = SubmitStore::new(directory, epoch.schedule_id());
     if !store.has_store_or_marker()? {
         let path = format!("/v1/epochs/{epoch}");
@@ -258,7 +224,7 @@ async fn create_submitter(
         file.collector_urls,
         file.randomness_urls,
         settings.schedule,
-        metrics,
+        vec![metric.clone()],
     );
     config.minimum_threshold = settings.minimum_threshold;
     config.named_schedules = settings.named_schedules;

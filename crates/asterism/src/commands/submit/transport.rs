@@ -32,7 +32,7 @@ impl ClusterTransport {
 impl Transport for ClusterTransport {
     async fn send_request(&self, request: HttpRequest) -> Result<HttpResponse, TransportError> {
         match request.service {
-            Service::Collector | Service::Issuer => self.collector.send_request(request).await,
+            Service::Collector => self.collector.send_request(request).await,
             Service::Randomness => self.randomness.send_request(request).await,
         }
     }

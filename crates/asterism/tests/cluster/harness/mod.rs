@@ -3,7 +3,6 @@
 mod cluster;
 mod directory;
 mod fleet;
-mod identity_service;
 mod raw_sender;
 mod relays;
 mod traffic;
@@ -14,7 +13,6 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 pub use cluster::{Rows, TestCluster, build_rows};
 pub use directory::{METRIC_NAME, TestDirectory, list_files};
 pub use fleet::Fleet;
-pub use identity_service::IdentityService;
 pub use raw_sender::{RawSender, Route, build_random_report, create_header};
 pub use relays::ClientRelease;
 pub use traffic::{Traffic, TrafficCounts};

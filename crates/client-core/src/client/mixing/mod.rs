@@ -5,7 +5,6 @@
 mod metric_list;
 mod schedule;
 mod service_time;
-mod tokens;
 mod uploads;
 
 use std::collections::BTreeMap;
@@ -20,7 +19,6 @@ use rand::RngExt;
 use self::metric_list::ListRequest;
 use self::schedule::{UploadSchedule, compute_later_windows};
 use self::service_time::ServiceTime;
-use self::tokens::SessionTokens;
 use self::uploads::PendingUpload;
 pub(super) use self::uploads::UploadStep;
 use super::preparation::{Plan, PreparationStep};
@@ -64,7 +62,6 @@ struct Session {
     /// The relay that served the configuration, if it forwards evaluations and has failed none.
     forwarder_index: Option<usize>,
     uploads: BTreeMap<Epoch, PendingUpload>,
-    tokens: SessionTokens,
 }
 
 impl Mixing {
@@ -271,7 +268,6 @@ impl ClientCore {
         if session.is_some_and(|session| self.exceeds_budget(session)) {
             return Err(u64::MAX);
         }
-        self.check_tokens(now_ms)?;
         if let Some(request) = self.plan_time_request(replica, now_ms) {
             return Ok(request);
         }
@@ -384,7 +380,7 @@ impl ClientCore {
         let (relays, generator) = (&mut self.mixing.relays, &mut *self.generator);
         let (has_forwarding_failed, has_relay_answered) = match (service, failure) {
             // A replica's answer to a hedge shows that the relay is too slow.
-            (Service::Randomness | Service::Issuer, _) => (failure.is_none(), false),
+            (Service::Randomness, _) => (failure.is_none(), false),
             (Service::Collector, None) => return relays.reset_forwarding_backoff(),
             (Service::Collector, Some(failure)) => (
                 !relays.handle_forwarding_failure(failure, now_ms, generator),
@@ -454,7 +450,6 @@ impl ClientCore {
         self.mixing.list_request = None;
         if let Some(previous) = self.mixing.session.take() {
             (session.end_ms, session.uploads) = (previous.end_ms, previous.uploads);
-            session.tokens.continue_session(previous.tokens);
         }
         self.mixing.session = Some(session);
     }
@@ -515,7 +510,6 @@ impl ClientCore {
             ),
             forwarder_index: features.forwards_evaluations.then_some(relay_index),
             uploads: BTreeMap::new(),
-            tokens: SessionTokens::new(features),
         }))
     }
 

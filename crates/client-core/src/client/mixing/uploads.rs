@@ -4,7 +4,7 @@ use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use asterism_envelope::{Receipt, RetryQuery, UPLOAD_PATH, Upload, UploadLayout};
-use asterism_protocol::{Epoch, Metric, MetricId, SLOTS_PER_EPOCH, Schedule, Slot};
+use asterism_protocol::{Metric, MetricId, SLOTS_PER_EPOCH, Schedule, Slot};
 use bytes::Bytes;
 
 use crate::HttpRequest;
@@ -33,20 +33,9 @@ pub(super) struct PendingUpload {
 pub(in crate::client) struct UploadStep {
     carrier: Carrier,
     reports: Arc<[(Vec<u8>, MetricId)]>,
-    pub(super) receipt: Receipt,
+    receipt: Receipt,
     /// The count of attempts before this one, if the upload is large enough to be split.
     previous_attempt_count: Option<u8>,
-}
-
-impl PendingUpload {
-    pub fn compute_receipt(&self, epoch: Epoch) -> Receipt {
-        let upload = Upload {
-            epoch,
-            is_repeat: false,
-            envelopes: &self.envelopes,
-        };
-        upload.compute_receipt()
-    }
 }
 
 impl ClientCore {
@@ -255,7 +244,6 @@ impl ClientCore {
         self.state
             .get_partition_mut(epoch.schedule_id())
             .set_unanswered_upload(epoch, None);
-        self.confirm_token(step.receipt.0);
         let report_count = self.state.remove_reports(&step.carrier, &step.reports);
         self.events.push_back(Event::Acknowledged(report_count));
         self.mixing.schedule.observe_receipt();

@@ -1,7 +1,5 @@
 //! The result of one scan: a ranking and the totals that its figures depend on.
 
-mod orders;
-
 use std::time::Instant;
 
 use asterism_cluster_api::EpochState;
@@ -16,12 +14,12 @@ use super::{Ranking, RowSum, Selection, SnapshotVersion};
 use crate::TokenScope;
 use crate::delta_barrier::wait_for_ancestors;
 use crate::documents::{
-    Absence, AnsweringOrder, ClientBounds, Constancy, Counts, EpochSummary, Figures, Finality,
-    Matching, MetricReports,
+    Absence, ClientBounds, Constancy, Counts, EpochSummary, Figures, Finality, Matching,
+    MetricReports,
 };
 use crate::error::QueryError;
 use crate::figures::FigureContext;
-use crate::scan::{HiddenPatterns, sum_rows};
+use crate::scan::sum_rows;
 use crate::source::MetricSource;
 
 pub struct Snapshot {
@@ -39,8 +37,6 @@ pub struct Snapshot {
     /// Only if the bounds of a sum depend on a declaration of constant attributes.
     pub constancy: Option<Constancy>,
     pub has_hidden_rows: bool,
-    /// Only if the ranking is from a further attribute order.
-    pub order: Option<AnsweringOrder>,
     /// The rows that best bound the clients of the whole selection.
     population_rows: RowSum,
     context: FigureContext,
@@ -49,7 +45,7 @@ pub struct Snapshot {
     version: SnapshotVersion,
 }
 
-/// What to scan in one attribute order.
+/// What to scan.
 #[derive(Clone, Copy)]
 pub(super) struct ScanRequest<'a> {
     pub source: &'a MetricSource,
@@ -69,7 +65,8 @@ struct ScanResult<'a> {
 }
 
 impl Snapshot {
-    fn scan_with_constancy(request: ScanRequest<'_>) -> Result<Vec<Self>, QueryError> {
+    /// Returns a snapshot for each selection of `request`.
+    pub(super) fn build(request: ScanRequest<'_>) -> Result<Vec<Self>, QueryError> {
         let snapshots = Self::scan(request)?.into_iter();
         snapshots.map(|own| own.check_constancy(request)).collect()
     }
@@ -211,12 +208,10 @@ impl Snapshot {
             metric_reports,
             context.get_max_report_count(),
         );
-        let patterns = HiddenPatterns::collect(&source.epoch, source.metric_index);
         let shown_prefix = parent.map(|_| &prefix[..]);
-        let has_hidden_rows = patterns.may_hide_rows(shown_prefix, *depth);
+        let has_hidden_rows = source.may_hide_rows(shown_prefix, *depth);
         Ok(Self {
             has_hidden_rows,
-            order: None,
             version: SnapshotVersion::new(revealed.clients, &totals),
             absence: context.classify_absence(is_collected, has_hidden_rows),
             constancy: None,
@@ -225,7 +220,7 @@ impl Snapshot {
             parent: parent.map(|counts| parent_context.compute_figures(counts)),
             parent_absence: parent_context.classify_absence(
                 is_collected,
-                patterns.may_hide_rows(shown_prefix, prefix.len()),
+                source.may_hide_rows(shown_prefix, prefix.len()),
             ),
             metric_reports: metric_reports.filter(|_| prefix.is_empty() && filters.is_empty()),
             selection: selection.clone(),
