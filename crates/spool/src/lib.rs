@@ -24,7 +24,7 @@ mod delivery;
 mod driver;
 mod error;
 mod event;
-#[cfg(fuzzing)]
+#[cfg(any(fuzzing, test))]
 pub mod fuzzing;
 mod lookup;
 mod message;

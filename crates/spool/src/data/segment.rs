@@ -43,20 +43,25 @@ pub(super) fn get_stored_bytes(block: &BlockSize) -> usize {
     BLOCK_OVERHEAD_BYTES + block.plaintext_bytes as usize
 }
 
-/// Returns the pages of a segment, after checking each block that it should still have.
+/// Returns the pages of a segment, after reading each envelope that it should still have. It uses the
+/// reader of the deliveries, so a segment that passes can be delivered.
 pub(crate) fn read_segment(disk: &dyn Disk, id: FileId) -> Result<Bytes, ReadError> {
     let file = disk.open_file(&id.to_path())?;
-    let reader = SegmentReader::new(FileDecoder::open(&*file)?);
+    let mut reader = SegmentReader::new(FileDecoder::open(&*file)?);
     let trimmed_count = read_trim_mark(&reader.decoder, &*file)?;
     let pages = file.read_range(0, reader.get_trimmed_size(trimmed_count) as usize)?;
-    for block in reader
-        .blocks
-        .iter()
-        .filter(|block| block.indexes.end > trimmed_count)
-    {
-        reader.decoder.read_block(&*pages, block.offset)?;
+    let pages = Bytes::from(pages.into_owned());
+    reader.buffer.pages = pages.clone();
+    let blocks = (reader.blocks.iter()).filter(|block| block.indexes.end > trimmed_count);
+    for block in Vec::from_iter(blocks.cloned()) {
+        // The reader takes the length from the header, but a peer of an earlier release checks this one.
+        if pages.read_u32(block.offset)? as usize != block.size_bytes - 4 {
+            return Err(ReadError::Damaged);
+        }
+        let (open_file, output) = (|| Ok(file.clone()), &mut Batches::default());
+        reader.read_envelopes(open_file, block.indexes, SkipPolicy::Never, output)?;
     }
-    Ok(pages.into_owned().into())
+    Ok(pages)
 }
 
 /// Frees the blocks within the `released` prefix, and returns the new size.
@@ -109,6 +114,7 @@ struct ReadBuffer {
     pages: Bytes,
 }
 
+#[derive(Clone)]
 struct Block {
     indexes: Range<u32>,
     offset: u64,
@@ -159,7 +165,12 @@ impl SegmentReader {
             let mut read_batch = || {
                 let (offset, size_bytes) = (block.offset + 4, block.size_bytes - 4);
                 let ciphertext = self.buffer.read_range(&open_file, offset, size_bytes)?;
-                (self.decoder).decrypt_block(block.offset, ciphertext)
+                let batch = (self.decoder).decrypt_block(block.offset, ciphertext)?;
+                // Otherwise a delivery would release envelopes that it has not sent.
+                match split_batch(&batch).count() == block.indexes.len() {
+                    true => Ok(batch),
+                    false => Err(ReadError::Damaged),
+                }
             };
             let (mut batch, first_index) = match self.remainder.take() {
                 Some(remainder) => remainder,
@@ -224,5 +235,68 @@ impl ReadBuffer {
             (self.offset, self.pages) = (start_offset, buffer.into());
         }
         Ok(&self.pages[(offset - self.offset) as usize..][..size_bytes])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use asterism_protocol::Epoch;
+    use asterism_storage::MemoryDisk;
+
+    use super::*;
+    use crate::data::directory::create_file;
+    use crate::data::format::{PageEncoder, create_cipher};
+    use crate::data::{Header, Pool};
+
+    /// Stores a block with two envelopes of 3 bytes, under a header with a valid checksum and `size`.
+    /// Returns whether the verification and a delivery succeed.
+    fn check_segment(size: BlockSize) -> (bool, bool) {
+        let (key, epoch, disk) = ([1; 16], Epoch::new(0), MemoryDisk::new(0));
+        let header = Header {
+            pool: Pool {
+                epoch,
+                is_repeat: false,
+            },
+            window: None,
+            replicas: Vec::new(),
+            layout: Layout::Segment {
+                blocks: vec![size],
+                inputs: Vec::new(),
+            },
+            departure_seed: [0; 32],
+        };
+        let (cipher, prefix) = (create_cipher(&key), header.encode(&key));
+        let mut encoder = PageEncoder::new(&cipher, 0, &[prefix, encode_trim_mark(0)].concat(), 64);
+        _ = encoder.append_block(|batch| {
+            (0..2).for_each(|_| asterism_protocol::append_to_batch(batch, b"abc"))
+        });
+        let id = FileId { epoch, suffix: key };
+        disk.create_directory("spool".as_ref()).unwrap();
+        create_file(&disk, id, &encoder.into_pages(0, &[])).unwrap();
+        let file = disk.open_file(&id.to_path()).unwrap();
+        let result = SegmentReader::new(FileDecoder::open(&*file).unwrap()).read_envelopes(
+            || Ok(file.clone()),
+            0..size.envelope_count.into(),
+            SkipPolicy::Never,
+            &mut Batches::default(),
+        );
+        (read_segment(&disk, id).is_ok(), result.is_ok())
+    }
+
+    #[test]
+    fn segment_is_verified_and_readable_only_if_its_header_describes_its_blocks() {
+        for (envelope_count, plaintext_bytes) in [(2, 10), (2, 9), (2, 11), (1, 10), (3, 10)] {
+            let size = BlockSize {
+                envelope_count,
+                plaintext_bytes,
+            };
+            let expected = (envelope_count, plaintext_bytes) == (2, 10);
+            assert_eq!(check_segment(size), (expected, expected), "{size:?}");
+        }
+    }
+
+    #[test]
+    fn fuzzed_segment_with_a_wrong_block_size_fails_its_verification() {
+        crate::fuzzing::check_file(include_bytes!("../../tests/fixtures/wrong_block_size"));
     }
 }
