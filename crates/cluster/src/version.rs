@@ -4,7 +4,7 @@
 //! message goes only to a peer that knows it, and a change is proposed only once
 //! `Metadata::cluster_version` includes it. The matches have no wildcard, so a new variant needs an
 //! entry here. New variants go at the end of their enum, and new fields use
-//! [`asterism_storage::since_v5`]. See `journal/rolling-upgrade.md`.
+//! [`asterism_storage::since_v6`]. See `journal/rolling-upgrade.md`.
 
 use asterism_cluster_api::{AdminCommand, Unavailable};
 use asterism_protocol::Metric;
@@ -65,10 +65,10 @@ impl Versioned for Request {
             | Self::Replay(_)
             | Self::ReplayInput(_)
             | Self::CommitLog(_)
-            | Self::ReadShard(_, _, ShardQuery::SealedSizes)
             | Self::ReadShard(_, _, ShardQuery::Secrets { .. } | ShardQuery::BarrierProgress) => {
                 FormatVersion::V5
             }
+            Self::ReadShard(_, _, ShardQuery::SealedSizes) => FormatVersion::V6,
         }
     }
 }

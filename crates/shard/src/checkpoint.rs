@@ -1,6 +1,6 @@
 //! The root file of a checkpoint: `u32le(version) || postcard(root)`, from version 2 on
 //! `|| postcard(uncounted reports)`, from version 3 on `|| postcard(retry queue)`, from version 4
-//! on `|| postcard(work of the retries by metric)`, and from version 5 on `|| postcard(sealed sizes)`.
+//! on `|| postcard(work of the retries by metric)`, and from version 6 on `|| postcard(sealed sizes)`.
 //!
 //! It holds the small state in full, and references the immutable files of the large components.
 

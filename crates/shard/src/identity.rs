@@ -58,7 +58,7 @@ impl ShardIdentity {
 
     /// Returns whether checkpoints hold the sealed size of each metric.
     pub(crate) fn has_sealed_sizes(&self) -> bool {
-        self.version >= FormatVersion::V5
+        self.version >= FormatVersion::V6
     }
 
     /// Returns whether the metrics get equal parts of the work of retries.

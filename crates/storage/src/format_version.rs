@@ -43,10 +43,12 @@ impl FormatVersion {
     pub const V3: Self = Self(3);
     /// Release 0.3.1.
     pub const V4: Self = Self(4);
-    /// Release 0.4.
+    /// Release 0.4.0-dev.
     pub const V5: Self = Self(5);
+    /// Release 0.4.0.
+    pub const V6: Self = Self(6);
     /// The latest version that this build supports.
-    pub const CURRENT: Self = Self::V5;
+    pub const CURRENT: Self = Self::V6;
 
     /// Returns whether this build can decode the version.
     pub fn is_supported(self) -> bool {
@@ -120,3 +122,4 @@ define_field_codec!(since_v2, V2);
 define_field_codec!(since_v3, V3);
 define_field_codec!(since_v4, V4);
 define_field_codec!(since_v5, V5);
+define_field_codec!(since_v6, V6);

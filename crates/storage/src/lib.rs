@@ -33,7 +33,7 @@ pub use disk::{DIRECT_IO_ALIGNMENT_BYTES, Disk, File, FileStatus};
 pub use erasure::{check_erasure, erase_file};
 pub use error::{Result, StorageError};
 pub use file_set::{FileId, FileSet};
-pub use format_version::{FormatVersion, since_v2, since_v3, since_v4, since_v5};
+pub use format_version::{FormatVersion, since_v2, since_v3, since_v4, since_v5, since_v6};
 pub use hash_index::HashIndex;
 pub use memory_budget::{MemoryAccount, MemoryBudget};
 #[cfg(feature = "testing")]

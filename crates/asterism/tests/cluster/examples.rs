@@ -5,7 +5,7 @@ use tokio::process::Command;
 use tokio::time::timeout;
 
 use crate::harness::{TIMEOUT, TestCluster, TestDirectory, wait_until_equal};
-use crate::upgrade::{LAST_RELEASE, get_released_binary};
+use crate::upgrade::{RELEASE_0_3_1, RELEASE_0_4_DEV, get_released_binary};
 
 const PROFILE_COUNT: usize = 50;
 const README: &str = include_str!("../../../../README.md");
@@ -48,7 +48,13 @@ async fn readme_example_prints_its_documented_output() {
 #[tokio::test]
 #[ignore = "needs ASTERISM_RELEASES"]
 async fn released_readmes_have_the_same_example() {
-    for commit in ["5c48e36", "9e1b233", "9215673", LAST_RELEASE] {
+    for commit in [
+        "5c48e36",
+        "9e1b233",
+        "9215673",
+        RELEASE_0_3_1,
+        RELEASE_0_4_DEV,
+    ] {
         let path = format!("{commit}:README.md");
         let readme = run_program(Command::new("git").args(["show", &path])).await;
         assert_eq!(find_example(&readme), find_example(README));
@@ -76,13 +82,15 @@ async fn stored_state_of_0_3_0_continues() {
 /// Each profile reports with the released library, and then with this one as the same client.
 #[tokio::test]
 #[ignore = "needs ASTERISM_RELEASES"]
-async fn client_of_the_last_release_reports_to_this_build() {
-    let cluster = start_example_cluster(TestDirectory::new()).await;
-    let arguments = [write_client_settings(&cluster).await];
-    for suffix in ["", "-upgraded"] {
-        run_examples(&cluster, &format!("{LAST_RELEASE}{suffix}"), &arguments).await;
+async fn clients_of_the_last_releases_report_to_this_build() {
+    for commit in [RELEASE_0_3_1, RELEASE_0_4_DEV] {
+        let cluster = start_example_cluster(TestDirectory::new()).await;
+        let arguments = [write_client_settings(&cluster).await];
+        for suffix in ["", "-upgraded"] {
+            run_examples(&cluster, &format!("{commit}{suffix}"), &arguments).await;
+        }
+        wait_for_report_count(&cluster, 2 * PROFILE_COUNT).await;
     }
-    wait_for_report_count(&cluster, 2 * PROFILE_COUNT).await;
 }
 
 /// The servers and clients of `commit` publish a value. Then all of them stop and are upgraded, and the
@@ -135,7 +143,7 @@ async fn write_client_settings(cluster: &TestCluster) -> String {
 
 /// Runs the program `report-NAME` once for each profile.
 async fn run_examples(cluster: &TestCluster, name: &str, service_arguments: &[String]) {
-    let program = get_released_binary(LAST_RELEASE).with_file_name(format!("report-{name}"));
+    let program = get_released_binary(RELEASE_0_3_1).with_file_name(format!("report-{name}"));
     let run_example = async |index| {
         let profile = cluster.directory.get_path(&format!("profile-{index}"));
         let mut command = Command::new(&program);

@@ -1,4 +1,4 @@
-//! The rolling upgrade from the last release. `scripts/test upgrade` builds the releases.
+//! The rolling upgrades from releases 0.3.1 and 0.4.0-dev. `scripts/test upgrade` builds the releases.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -15,7 +15,8 @@ use crate::harness::{
 };
 use crate::relay_setup::format_relay_options;
 
-pub const LAST_RELEASE: &str = "78918b20";
+pub const RELEASE_0_3_1: &str = "78918b20";
+pub const RELEASE_0_4_DEV: &str = "4e64663c";
 /// The released client must keep working beside this metric, which it cannot parse.
 const COMPACT_DEFINITION: &str =
     "[[metric]]\nname = 'b'\nattributes = [{ name = 'c', values = ['x'] }]";
@@ -30,7 +31,7 @@ pub fn get_released_binary(commit: &str) -> PathBuf {
 #[tokio::test]
 #[ignore = "needs ASTERISM_RELEASES"]
 async fn direct_reports_are_exact_after_a_rolling_upgrade() {
-    let mut upgrade = Upgrade::initialize(LAST_RELEASE, "--relays 0").await;
+    let mut upgrade = Upgrade::initialize(RELEASE_0_3_1, "--relays 0").await;
     upgrade.cluster.start_missing_processes().await;
     let fleets = [
         Fleet::new(&upgrade.cluster).await,
@@ -51,7 +52,7 @@ async fn direct_reports_are_exact_after_a_rolling_upgrade() {
 #[tokio::test]
 #[ignore = "needs ASTERISM_RELEASES"]
 async fn relayed_reports_are_exact_after_a_rolling_upgrade_across_closes() {
-    let mut upgrade = Upgrade::initialize(LAST_RELEASE, "").await;
+    let mut upgrade = Upgrade::initialize(RELEASE_0_3_1, "").await;
     let cluster = &mut upgrade.cluster;
     cluster.start_missing_processes().await;
     let definition = "[[metric]]\nname = 'a'\nattributes = [{ name = 'c' }]";
@@ -83,14 +84,36 @@ async fn relayed_reports_are_exact_after_a_rolling_upgrade_across_closes() {
 
     upgrade.cluster.wait_for_relays(&[1, 2, 3]).await;
     upgrade.check_released_client().await;
-    upgrade.check_downgrade_is_refused().await;
+    upgrade.check_downgrade_is_refused(4).await;
+}
+
+/// Unlike release 0.3.1, this one has a report log, which must stay in use with every mix of versions.
+#[tokio::test]
+#[ignore = "needs ASTERISM_RELEASES"]
+async fn logged_reports_are_exact_after_a_rolling_upgrade_across_closes() {
+    let mut upgrade = Upgrade::initialize(RELEASE_0_4_DEV, "").await;
+    let cluster = &mut upgrade.cluster;
+    cluster.start_missing_processes().await;
+    let config = ClientRelease::build(cluster).await.config;
+    let fleets = [(); 2].map(|()| Fleet::from_config(cluster, config.clone()));
+    let upgrade_processes = async |upgrade: &mut Upgrade, sender: &Sender| {
+        upgrade.upgrade_majority(sender).await;
+        wait_for_close(&upgrade.cluster, 0).await;
+        upgrade.upgrade_remainder(sender).await;
+        wait_for_close(&upgrade.cluster, 1).await;
+        upgrade.upgrade_relays(sender).await;
+    };
+    upgrade.run_under_load(fleets, upgrade_processes).await;
+
+    upgrade.cluster.wait_for_relays(&[1, 2, 3]).await;
+    upgrade.check_downgrade_is_refused(5).await;
 }
 
 #[tokio::test]
 #[ignore = "needs ASTERISM_RELEASES"]
 async fn recovery_is_refused_while_empty_nodes_run_the_last_release_beside_an_upgraded_survivor() {
     const EMPTY_NAMES: [&str; 2] = ["node-1", "node-2"];
-    let upgrade = Upgrade::initialize(LAST_RELEASE, "--relays 0").await;
+    let upgrade = Upgrade::initialize(RELEASE_0_3_1, "--relays 0").await;
     let mut cluster = upgrade.cluster;
     cluster.start_missing_processes().await;
     cluster.terminate_process("node-3").await;
@@ -339,23 +362,29 @@ impl Upgrade {
     }
 
     /// The release refuses an upgraded disk. With an empty one it is ignored.
-    async fn check_downgrade_is_refused(mut self) {
+    async fn check_downgrade_is_refused(mut self, released_version: u8) {
         let cluster = &mut self.cluster;
         cluster.terminate_process("node-3").await;
         cluster.directory.binary = self.released_binary;
         let serve = "serve --config node-3/config.toml";
-        let expected = "format version 6, which this build does not support";
+        let expected = "format version 7, which this build does not support";
         cluster.directory.assert_failure(serve, expected).await;
 
         fs::remove_dir_all(cluster.directory.get_path("node-3/data")).unwrap();
         cluster.start_process("node-3");
         for (name, message) in [
-            ("node-1", "node 3 has protocol version 4"),
-            ("node-3", "frame version is 5, expected 1 to 4"),
+            (
+                "node-1",
+                format!("node 3 has protocol version {released_version}"),
+            ),
+            (
+                "node-3",
+                format!("frame version is 6, expected 1 to {released_version}"),
+            ),
         ] {
             let log_path = format!("{name}/serve.log");
-            let is_logged = async || cluster.directory.read_file(&log_path).contains(message);
-            wait_until_equal(message, is_logged, true).await;
+            let is_logged = async || cluster.directory.read_file(&log_path).contains(&message);
+            wait_until_equal(&message, is_logged, true).await;
         }
         cluster
             .wait_for_field("/v1/status", "/nodes/2/is_up", false)

@@ -110,7 +110,7 @@ impl FactLogger {
         let Some(replica) = replica.filter(|replica| replica.is_fully_applied()) else {
             return;
         };
-        let Some(metadata) = replica.metadata.clone().filter(|own| own.is_upgraded()) else {
+        let Some(metadata) = replica.metadata.clone().filter(|own| own.supports_v5()) else {
             return;
         };
         let now_ms = context.now_ms();
@@ -147,7 +147,7 @@ impl FactLogger {
         metadata: &Metadata,
         mut changes: Vec<Change>,
     ) -> Vec<Change> {
-        if !context.has_report_log || !metadata.is_upgraded() {
+        if !context.has_report_log || !metadata.supports_v5() {
             return changes;
         }
         let is_store_up = self.is_store_usable(context.now_ms());
@@ -211,7 +211,7 @@ impl FactLogger {
     /// If all nodes return from old copies, only the log shows that an epoch has closed since.
     pub fn may_serve_metadata(&self, context: &Context, replica: &Replica) -> bool {
         let metadata = replica.metadata.as_deref();
-        let metadata = metadata.filter(|own| context.has_report_log && own.is_upgraded());
+        let metadata = metadata.filter(|own| context.has_report_log && own.supports_v5());
         metadata.is_none_or(|metadata| {
             let is_checked = match self.halt {
                 Some(Halt::ForeignLog) if !metadata.facts.is_enabled => true,

@@ -225,7 +225,8 @@ pub(super) fn create_epoch(
         has_retry_queue: true,
         has_v4_rules: true,
         lost_close: None,
-        has_v5_rules: metadata.is_upgraded(),
+        has_v5_rules: metadata.supports_v5(),
+        has_v6_rules: metadata.supports_v6(),
         has_log: metadata.facts.is_enabled,
         generation: 0,
         rebuild: Default::default(),
@@ -264,7 +265,7 @@ fn plan_closes(metadata: &Metadata, observations: &Observations) -> Vec<Change> 
                     count_result_copies(metadata, observations, epoch, shard, placement);
                 // A stopped epoch is marked, and a cluster has no timelines before its upgrade.
                 let is_checked = record.is_incomplete
-                    || !metadata.is_upgraded()
+                    || !metadata.supports_v5()
                     || (observations.find_leader(RaftGroupId::Shard(epoch, shard)))
                         .is_some_and(|(_, report)| !report.is_check_pending);
                 (is_checked && copy_count > placement.replicas.len() / 2).then_some(digest)

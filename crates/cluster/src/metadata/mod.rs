@@ -179,6 +179,9 @@ pub(crate) struct EpochRecord {
     /// Whether the shards apply the rules of version 5. It is fixed at the creation.
     #[serde(default, with = "asterism_storage::since_v5")]
     pub has_v5_rules: bool,
+    /// Whether the shards apply the rules of version 6. It is fixed at the creation.
+    #[serde(default, with = "asterism_storage::since_v6")]
+    pub has_v6_rules: bool,
     /// Whether the collectors write the epoch's reports to the report log. It is fixed at the creation.
     #[serde(default, with = "asterism_storage::since_v5")]
     pub has_log: bool,
@@ -407,7 +410,7 @@ impl Metadata {
         });
         // Four replicas tolerate one failure, as three do. So a fourth node adds capacity instead.
         match count.min(self.count_started_storage_nodes()) {
-            4 if takes_reports && self.is_upgraded() => 3,
+            4 if takes_reports && self.supports_v5() => 3,
             _ => count,
         }
     }
@@ -420,6 +423,7 @@ impl Metadata {
             shard_count: record.shards.len() as u16,
             hash_key: record.hash_key,
             version: match (record.has_retry_queue, record.has_metric_counters) {
+                _ if record.has_v6_rules => FormatVersion::V6,
                 _ if record.has_v5_rules => FormatVersion::V5,
                 _ if record.has_v4_rules => FormatVersion::V4,
                 (true, _) => FormatVersion::V3,

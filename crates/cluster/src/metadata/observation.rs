@@ -51,7 +51,7 @@ pub(crate) struct NodeReport {
     #[serde(default, with = "asterism_storage::since_v5")]
     pub shard_loads: BTreeMap<RaftGroupId, ShardLoad>,
     /// See [`crate::report_log::LogWriter::list_unlogged_epochs`].
-    #[serde(default, with = "asterism_storage::since_v5")]
+    #[serde(default, with = "asterism_storage::since_v6")]
     pub unlogged_epochs: BTreeSet<Epoch>,
 }
 

@@ -28,6 +28,8 @@ pub(super) fn plan_upgrade(metadata: &Metadata, observations: &Observations) -> 
 
 impl Metadata {
     /// Returns whether every member supports the changes, entries and fields of this build.
+    ///
+    /// It is false again during each upgrade, so a rule must ask for the version that introduced it.
     pub fn is_upgraded(&self) -> bool {
         self.cluster_version >= FormatVersion::CURRENT
     }
@@ -40,6 +42,16 @@ impl Metadata {
     /// Returns false while the entries that release 0.3.0 or earlier has stored are applied.
     pub fn supports_v4(&self) -> bool {
         self.cluster_version >= FormatVersion::V4
+    }
+
+    /// Returns false while a member may run release 0.3.1.
+    pub fn supports_v5(&self) -> bool {
+        self.cluster_version >= FormatVersion::V5
+    }
+
+    /// Returns false while a member may run release 0.4.0-dev or earlier.
+    pub fn supports_v6(&self) -> bool {
+        self.cluster_version >= FormatVersion::V6
     }
 
     /// Returns the version in which to propose `changes`, or `None` if a member could not apply them.
@@ -80,9 +92,10 @@ mod tests {
             };
             run_controller(metadata.clone(), &observations).is_upgraded()
         };
-        assert!(!is_upgraded(&[5, 5]));
-        assert!(!is_upgraded(&[5, 5, 4]));
-        assert!(is_upgraded(&[5, 5, 5]));
+        assert!(!is_upgraded(&[6, 6]));
+        assert!(!is_upgraded(&[6, 6, 4]));
+        assert!(!is_upgraded(&[6, 6, 5]));
+        assert!(is_upgraded(&[6, 6, 6]));
     }
 
     #[test]

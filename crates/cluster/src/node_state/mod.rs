@@ -19,10 +19,11 @@ use crate::metadata::{LogRecord, Metadata, ResultId, Tombstone};
 use crate::stored::{read_value, write_value};
 
 /// Also the version of the directory layout.
-const STATE_VERSION: u32 = 6;
-/// The file version of release 0.3.1, which added `computed_results`.
-const V4_STATE_VERSION: u32 = 5;
-/// Each earlier file version, and the version whose fields it has.
+const STATE_VERSION: u32 = 7;
+/// Each earlier file version with `computed_results`, and the version whose fields it has.
+const MERGED_STATE_VERSIONS: [(u32, FormatVersion); 2] =
+    [(6, FormatVersion::V5), (5, FormatVersion::V4)];
+/// Each file version before those, and the version whose fields it has.
 const EARLIER_STATE_VERSIONS: [(u32, FormatVersion); 3] = [
     (4, FormatVersion::V4),
     (3, FormatVersion::V3),
@@ -209,8 +210,10 @@ impl NodeState {
         let read_merged =
             |file_version| Ok(read_value(disk, path, file_version)?.map(merge_fields));
         let mut result = read_merged(STATE_VERSION);
-        if let Err(StorageError::UnsupportedVersion { .. }) = result {
-            result = FormatVersion::V4.run_codec(|| read_merged(V4_STATE_VERSION));
+        for (file_version, field_version) in MERGED_STATE_VERSIONS {
+            if let Err(StorageError::UnsupportedVersion { .. }) = result {
+                result = field_version.run_codec(|| read_merged(file_version));
+            }
         }
         for (file_version, field_version) in EARLIER_STATE_VERSIONS {
             if let Err(StorageError::UnsupportedVersion { .. }) = result {

@@ -313,7 +313,7 @@ impl LogWriter {
 
     pub fn list_causes(&self, context: &Context, metadata: &Metadata) -> Vec<Cause> {
         let mut causes = Vec::new();
-        if !context.has_report_log && metadata.is_upgraded() {
+        if !context.has_report_log && metadata.supports_v5() {
             let message = "A node has no report log, so the loss of a majority of the nodes would \
                            lose acknowledged reports";
             causes.push(

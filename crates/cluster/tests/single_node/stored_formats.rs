@@ -72,7 +72,7 @@ fn later_version_of_any_file_is_refused_and_destroys_nothing() {
             };
             let is_refused = error
                 .as_ref()
-                .is_some_and(|error| error.contains("has format version 7"));
+                .is_some_and(|error| error.contains("has format version 99"));
             assert_eq!(is_refused, !is_result, "{path:?}: {error:?}");
             assert_eq!(read_file(&*disk, &path), later_content, "{path:?}");
             refusal_count += 1;
@@ -152,7 +152,7 @@ fn create_later_version(content: &[u8]) -> Option<Vec<u8>> {
         }
         _ => return None,
     };
-    content[version_offset] = 7;
+    content[version_offset] = 99;
     if let Some(offset) = checked_offset {
         let checksum = crc32fast::hash(&content[offset..checksum_offset]);
         content[checksum_offset..].copy_from_slice(&checksum.to_le_bytes());

@@ -314,7 +314,7 @@ struct ReplicatedShard {
 
 impl ReplicatedShard {
     fn new(shard: ShardId, shard_count: u16, seed: u64) -> Self {
-        let version = FormatVersion(1 + (seed % 5) as u8);
+        let version = FormatVersion(1 + (seed % 6) as u8);
         let identity = ShardIdentity {
             epoch: EPOCH,
             shard,
@@ -338,7 +338,7 @@ impl ReplicatedShard {
             log: Vec::new(),
             checkpoint_index: 0,
             has_metric_counters: version >= FormatVersion::V2,
-            has_sealed_sizes: version >= FormatVersion::V5,
+            has_sealed_sizes: version >= FormatVersion::V6,
             first_results: None,
         }
     }

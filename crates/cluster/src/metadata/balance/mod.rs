@@ -62,7 +62,7 @@ impl Balancer {
             self.healthy_nodes = (nodes, now_ms);
         }
         let (nodes, since_ms) = &self.healthy_nodes;
-        let Some(time) = observations.time.filter(|_| metadata.is_upgraded()) else {
+        let Some(time) = observations.time.filter(|_| metadata.supports_v5()) else {
             return Vec::new();
         };
         if nodes.is_empty() || !self.interval.poll_due(now_ms, PLANNING_INTERVAL_MS) {

@@ -159,7 +159,7 @@ pub(super) fn plan_relay_changes(metadata: &Metadata, observations: &Observation
             }
         };
         let record = metadata.relays.get(name);
-        if metadata.is_upgraded() && record.map_or("", |record| &record.zone) != zone {
+        if metadata.supports_v5() && record.map_or("", |record| &record.zone) != zone {
             facts.push(RelayChange::SetZone(zone.clone()));
         }
         if record.is_none_or(|record| record.role == RelayRole::Joining) {
@@ -506,7 +506,7 @@ impl Metadata {
     /// Must follow the addition of the record of `epoch`. If that is closed already, only a lost history
     /// has served the epoch, and any relay may have files of it.
     pub(super) fn await_relay_deletions(&mut self, epoch: Epoch) {
-        if self.is_upgraded() && self.is_closed(epoch) {
+        if self.supports_v6() && self.is_closed(epoch) {
             for record in self.relays.values_mut() {
                 (record.stored_epochs).extend((record.role != RelayRole::Removed).then_some(epoch));
             }

@@ -69,7 +69,7 @@ impl Metadata {
     /// Lists, in both orders, the peers that are no pair of the current ring, and whose disks are
     /// known to lack no file.
     pub(super) fn list_former_pairs(&self) -> Vec<(&str, &str)> {
-        if !self.is_upgraded() {
+        if !self.supports_v5() {
             return Vec::new();
         }
         let current_pairs = self.build_ring().list_pairs();

@@ -140,9 +140,9 @@ impl ReplicaSet {
             .and_then(|metadata| metadata.get_placement(group));
         let record = (metadata.as_ref().zip(group.epoch()))
             .and_then(|(metadata, epoch)| metadata.epochs.get(&epoch));
-        let is_upgraded = (metadata.as_ref()).is_some_and(|metadata| metadata.is_upgraded());
+        let supports_v5 = (metadata.as_ref()).is_some_and(|metadata| metadata.supports_v5());
         replica.consensus.generation =
-            is_upgraded.then(|| record.map_or(0, |record| record.generation));
+            supports_v5.then(|| record.map_or(0, |record| record.generation));
         replica.consensus.handle_tick(
             context,
             &replica.snapshot,
