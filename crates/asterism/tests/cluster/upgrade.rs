@@ -40,7 +40,7 @@ async fn direct_reports_are_exact_after_a_rolling_upgrade() {
     let upgrade_processes = async |upgrade: &mut Upgrade, sender: &Sender| {
         upgrade.upgrade_majority(sender).await;
         let new_command = "rows hide --metric extensions --value unreported --allow-unpublished";
-        let (directory, expected) = (&upgrade.cluster.directory, "expected 5 for this command");
+        let (directory, expected) = (&upgrade.cluster.directory, "expected 6 for this command");
         directory.assert_failure(new_command, expected).await;
         upgrade.upgrade_remainder(sender).await;
         upgrade.cluster.directory.run_command(new_command).await;
@@ -70,7 +70,7 @@ async fn relayed_reports_are_exact_after_a_rolling_upgrade_across_closes() {
         let (directory, command) = (&upgrade.cluster.directory, "metrics apply b.toml");
         directory.write_file("b.toml", COMPACT_DEFINITION);
         directory
-            .assert_failure(command, "expected 5 for this command")
+            .assert_failure(command, "expected 6 for this command")
             .await;
         upgrade.upgrade_remainder(sender).await;
         upgrade.cluster.directory.run_command(command).await;
