@@ -59,3 +59,89 @@ print(repr(client.get_status()))
 """
     output = project.run_command(*project.build_program(program, TESTS_DIRECTORY / "example.toml"))
     assert "metric_name=searches, values=['maps', '[2,5)'], count=1, aggregate_value=3.0" in output
+
+
+CLIENT_SOURCE = f"""
+import multiprocessing, os, signal, sys, time
+from asterism_client import Client, ClientError
+from metrics import DEFINITIONS
+
+def open_client(directory, **options):
+    return Client({json.dumps(CONFIG)!r}, directory, definitions=DEFINITIONS, sends_automatically=False, **options)
+"""
+
+
+def run_program(project: Project, source: str, metrics_name: str = "example.toml") -> list[str]:
+    command = project.build_program(CLIENT_SOURCE + source, TESTS_DIRECTORY / metrics_name)
+    return project.run_command(*command).splitlines()
+
+
+def test_python_worker_processes_save_their_calls(get_project: Callable[[str], Project]) -> None:
+    source = """
+def add_searches(directory):
+    open_client(directory).add("searches", ["maps"], 7)
+
+if __name__ == "__main__":
+    for method in ["fork", "forkserver", "spawn"]:
+        context = multiprocessing.get_context(method)
+        process = context.Process(target=add_searches, args=[f"{method}-process"])
+        process.start()
+        process.join()
+        with context.Pool(1) as pool:
+            pool.apply(add_searches, [f"{method}-pool"])
+        for directory in [f"{method}-process", f"{method}-pool"]:
+            with open_client(directory) as client:
+                print(sum(entry.aggregate_value for entry in client.get_status().pending))
+"""
+    assert run_program(get_project("python"), source) == ["7.0"] * 6
+
+
+def test_python_child_does_not_keep_the_lock_of_a_killed_parent(get_project: Callable[[str], Project]) -> None:
+    source = """
+read_end, write_end = os.pipe()
+started_read_end, started_write_end = os.pipe()
+if os.fork() == 0:
+    client = open_client("killed")
+    client.add("searches", ["maps"], 7)
+    client.save()
+    if os.fork() == 0:
+        os.close(write_end)
+        os.write(started_write_end, b"x")
+        os.read(read_end, 1)
+        os._exit(0)
+    os.read(started_read_end, 1)
+    os.kill(os.getpid(), signal.SIGKILL)
+os.wait()
+with open_client("killed") as client:
+    print(client.get_status().pending[0].aggregate_value)
+"""
+    assert run_program(get_project("python"), source) == ["7.0"]
+
+
+def test_python_invalid_text_raises_client_error_without_the_value(get_project: Callable[[str], Project]) -> None:
+    source = """
+client = Client.open_for_test(DEFINITIONS)
+try:
+    client.add("searches", ["secret\\udc80"])
+except ClientError as error:
+    print(error.code, error.__context__, "secret" in repr(error))
+client.add("searches", ["maps"], 2**63)
+print(int(client.get_status().pending[0].aggregate_value))
+"""
+    assert run_program(get_project("python"), source) == ["value None False", str(2**53 - 1)]
+
+
+def test_python_is_told_of_each_queued_call_that_is_refused(get_project: Callable[[str], Project]) -> None:
+    source = """
+events = []
+with open_client("full", listener=events.append) as client:
+    for _ in range(4097):
+        client.record("language", ["linux", "es"])
+    try:
+        client.save()
+    except ClientError as error:
+        print(error.code)
+    client.record("language", ["linux", "es"])
+print(len(events))
+"""
+    assert run_program(get_project("python"), source, "awkward.toml") == ["queue_full", "2"]

@@ -35,7 +35,11 @@ impl From<native::ClientError> for ClientError {
     fn from(error: native::ClientError) -> Self {
         use native::ClientError::*;
         let message = error.to_string();
-        match error {
+        let cause = match &error {
+            QueuedCall(cause) => cause,
+            error => error,
+        };
+        match cause {
             Config(_) => Self::Config(message),
             UnknownMetric(_) => Self::UnknownMetric(message),
             Value(_) | NegativeAmount(_) => Self::Value(message),

@@ -107,7 +107,7 @@ impl WorkerHandle {
     }
 
     pub async fn save(&self) -> Result<()> {
-        self.run_task(|worker, reply| _ = reply.send(worker.save()))
+        self.run_task(|worker, reply| _ = reply.send(worker.save(false)))
             .await
     }
 
@@ -227,7 +227,7 @@ impl Worker {
                 Message::Stop(reply) => break reply,
             }
         };
-        let result = self.save();
+        let result = self.save(self.settings.listener.is_some());
         self.runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
         drop(self.opened);
         for message in receiver.try_iter() {
@@ -292,8 +292,12 @@ impl Worker {
         }
     }
 
-    fn save(&mut self) -> Result<()> {
-        let result = self.open().and_then(|client| Ok(client.save()?));
+    /// A shutdown `ignores_refusals` that the listener has received, because a full queue is ordinary.
+    fn save(&mut self, ignores_refusals: bool) -> Result<()> {
+        let result = self.open().and_then(|client| match client.save() {
+            Err(native::ClientError::QueuedCall(_)) if ignores_refusals => Ok(()),
+            result => Ok(result?),
+        });
         result.and(self.call_error.take().map_or(Ok(()), Err))
     }
 

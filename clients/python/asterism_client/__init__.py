@@ -3,8 +3,10 @@
 import atexit
 import functools
 import logging
+import multiprocessing.util
 import os
 import re
+import threading
 from collections.abc import Callable, Sequence
 from datetime import timedelta
 from typing import ParamSpec, Self, TypeVar
@@ -25,6 +27,9 @@ __all__ = [
 _logger = logging.getLogger(__name__)
 _Parameters = ParamSpec("_Parameters")
 _Result = TypeVar("_Result")
+_MAX_AMOUNT = 2**53 - 1
+# Has the attribute `is_listening` on a thread that calls listeners.
+_thread_state = threading.local()
 
 # UniFFI writes the fields only in `__str__`, but lists and failed assertions use `__repr__`.
 for _record_type in (ClientEvent, ClientStatus, ListedMeasurement):
@@ -50,6 +55,11 @@ def _convert_errors(function: Callable[_Parameters, _Result]) -> Callable[_Param
             error = ClientError(str(native_error))
             error.code = re.sub(r"\B([A-Z])", r"_\1", type(native_error).__name__).lower()
             raise error from None
+        except UnicodeEncodeError:
+            error = ClientError("a text has an unpaired surrogate, expected valid Unicode")
+            error.code = "value"
+        # Outside the handler, because the context of an exception would keep the measured value.
+        raise error
 
     return call_function
 
@@ -57,9 +67,10 @@ def _convert_errors(function: Callable[_Parameters, _Result]) -> Callable[_Param
 class Client:
     """Records the measurements of one user profile, and delivers them in the background.
 
-    Any thread may call any method. `record`, `add`, `set` and `set_enabled` never wait. The other
-    methods do, so a coroutine calls them through `asyncio.to_thread`. The client runs until
-    `shutdown`, the end of its `with` block, or the interpreter's exit.
+    Any thread may call any method. `record`, `add`, `set` and `set_enabled` never wait, except in a
+    daemonic process of `multiprocessing`, where they save. The other methods wait, so a coroutine calls
+    them through `asyncio.to_thread`. The client runs until `shutdown`, the end of its `with` block, or
+    the exit of its process.
     """
 
     @_convert_errors
@@ -106,21 +117,25 @@ class Client:
     def record(self, metric_name: str, values: Sequence[str | float]) -> None:
         """Queues a measurement, with one value per attribute."""
         self._native.record(metric_name, _format_values(values))
+        self._save_in_daemon()
 
     @_convert_errors
     def add(self, metric_name: str, leading_values: Sequence[str | float] = (), amount: int = 1) -> None:
         """Adds `amount` to a count or a sum. `leading_values` has all attributes but the last."""
-        self._native.add(metric_name, _format_values(leading_values), amount)
+        self._native.add(metric_name, _format_values(leading_values), max(-_MAX_AMOUNT, min(amount, _MAX_AMOUNT)))
+        self._save_in_daemon()
 
     @_convert_errors
     def set(self, metric_name: str, values: Sequence[str | float]) -> None:
         """Sets a maximum or a last value, with one value per attribute."""
         self._native.set(metric_name, _format_values(values))
+        self._save_in_daemon()
 
     @_convert_errors
     def set_enabled(self, is_enabled: bool) -> None:
         """The opt-out. False erases every value, report and secret, and stops collection."""
         self._native.set_enabled(is_enabled)
+        self._save_in_daemon()
 
     @_convert_errors
     def save(self) -> None:
@@ -130,7 +145,7 @@ class Client:
     @_convert_errors
     def flush(self, timeout_s: float) -> bool:
         """Uploads at once. Returns whether everything that is due was delivered within `timeout_s`."""
-        return self._native.flush_blocking(timedelta(seconds=timeout_s))
+        return self._native.flush_blocking(timedelta(seconds=max(timeout_s, 0)))
 
     @_convert_errors
     def process_pending(self) -> timedelta:
@@ -149,6 +164,7 @@ class Client:
             self._native.shutdown_blocking()
         finally:
             atexit.unregister(self.shutdown)
+            self._finalizer.cancel()
 
     def __enter__(self) -> Self:
         return self
@@ -160,6 +176,13 @@ class Client:
         self._native = native
         # Saves the queued calls, and ends the callbacks, which crash an interpreter that is finalizing.
         atexit.register(self.shutdown)
+        # A forked process of `multiprocessing` runs only these at its exit.
+        self._finalizer = multiprocessing.util.Finalize(None, self.shutdown, exitpriority=0)
+
+    def _save_in_daemon(self) -> None:
+        # The parent ends a daemonic process, such as a worker of `Pool`, with SIGTERM.
+        if multiprocessing.current_process().daemon and not hasattr(_thread_state, "is_listening"):
+            self._native.save_blocking()
 
 
 class _Listener(_native.ClientListener):
@@ -167,6 +190,7 @@ class _Listener(_native.ClientListener):
         self._function = function
 
     def on_event(self, event: ClientEvent) -> None:
+        _thread_state.is_listening = True
         try:
             self._function(event)
         except Exception:

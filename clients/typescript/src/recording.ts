@@ -42,9 +42,11 @@ export function encodeSet(metric: Metric, values: unknown): Recording {
   if (metric.aggregate === "last" || !Array.isArray(values))
     return { metric, values: metric.encodeValues(values) };
   const [leadingValues, value] = [values.slice(0, -1) as unknown[], values.at(-1) as unknown];
-  const text = typeof value === "number" ? String(value) : value;
-  const encoded = metric.encodeValues(values.length > 0 ? [...leadingValues, text] : []);
-  const number = parseNumber(metric.attributes[leadingValues.length].name, value);
+  if (values.length !== metric.attributes.length)
+    return { metric, values: metric.encodeValues(values) };
+  const attribute = metric.attributes[leadingValues.length];
+  const number = parseNumber(attribute.name, value);
+  const encoded = metric.encodeValues([...leadingValues, attribute.formatNumber(number)]);
   return { metric, values: encoded, number };
 }
 

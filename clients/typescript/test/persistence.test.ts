@@ -238,3 +238,25 @@ test("the priority of a killed writer delays a FileStore only once", async () =>
   await new FileStore(directory).updateState(() => "state");
   assert.deepEqual(await readdir(directory), ["initialized", "state.1"]);
 });
+
+test("a directory of the Rust client is a lost state, and is taken over", async () => {
+  const [mock, directory] = [new Mock(), createTemporaryDirectory()];
+  for (const name of ["lock", "state"]) await writeFile(join(directory, name), "");
+  const client = await mock.openClient({ store: new FileStore(directory) });
+  await client.record("m0", ["es"]);
+  await client.processPending();
+  assert.deepEqual(mock.listEpochs(), []);
+  assert.ok((await readdir(directory)).includes("taken-over-by-typescript"));
+  mock.trueMs += 7 * DAY_MS;
+  await mock.drainClient(client);
+  assert.deepEqual(mock.listEpochs(), [101]);
+});
+
+test("a directory that the Rust client has taken over is refused", async () => {
+  const [mock, directory] = [new Mock(), createTemporaryDirectory()];
+  const client = await mock.openClient({ store: new FileStore(directory) });
+  await client.record("m0", ["es"]);
+  await writeFile(join(directory, "taken-over-by-rust"), "");
+  await assert.rejects(client.record("m0", ["es"]), { code: "store" });
+  await assert.rejects(new FileStore(directory).readState(), /another language has taken over/);
+});

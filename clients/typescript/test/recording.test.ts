@@ -49,3 +49,29 @@ test("concurrent redundant values are each reported once as dropped", async () =
   await mock.drainClient(client);
   assert.deepEqual(mock.drops, Array(3).fill({ metricName: "m0", reason: "already_recorded" }));
 });
+
+test("labels that exceed the OPRF's input together are refused", async () => {
+  const values = ["x".repeat(8192), "y".repeat(8139), "z".repeat(8140)];
+  const attributes = Array.from({ length: 8 }, (_, index) => ({
+    name: `a${index}`,
+    maxBytes: 8192,
+    values,
+  }));
+  const metrics = [{ name: "long", attributes }];
+  const mock = Object.assign(new MockRelays(), { registeredMetrics: metrics });
+  const client = await mock.openClient({ metrics });
+  const leadingValues = Array<string>(7).fill(values[0]);
+  await assert.rejects(client.record("long", [...leadingValues, values[2]]), { code: "value" });
+  await client.record("long", [...leadingValues, values[1]]);
+  await client.flush();
+  assert.deepEqual(mock.listEpochs(), [100]);
+});
+
+test("a maximum is reported as the label that equals its number", async () => {
+  const attributes = [{ name: "scale", values: ["other", "1.0", "1.5"], fallback: "other" }];
+  const client = await new Mock().openClient({
+    metrics: [{ name: "zoom", aggregate: "max", attributes }],
+  });
+  await client.set("zoom", [1]);
+  assert.deepEqual((await client.listPending())[0].values, ["1.0"]);
+});

@@ -46,6 +46,14 @@ pub enum ClientError {
         "the stored state is missing or damaged; its measurements are lost, and reporting resumes in the next epoch"
     )]
     StateLost,
+    /// The totals of an import describe one period, so they count only in the epoch that it began in.
+    #[error(
+        "the import began in epoch {0}, which has ended, so its further totals would count for the wrong period"
+    )]
+    ImportEpochEnded(Epoch),
+    /// A call of a recorder was refused after it had returned.
+    #[error("an earlier call was refused: {0}")]
+    QueuedCall(std::sync::Arc<Self>),
     /// This many measurements of the metric already wait for delivery.
     #[error("max_pending_count of {0} measurements is reached for this metric")]
     QueueFull(usize),

@@ -102,15 +102,7 @@ impl Recording {
                 let values = [&self.values[..], &[format_total(number)]].concat();
                 (metric.encode_values(&values)?, number)
             }
-            (Operation::Set, Some(Aggregate::Max)) => {
-                let values = metric.encode_values(&self.values)?;
-                let index = values.len() - 1;
-                let number = self.values[index].trim_matches(' ').parse().ok();
-                let number = number.filter(|number: &f64| number.is_finite());
-                let build_error =
-                    || ValueError::NotNumeric(metric.attributes()[index].name.clone());
-                (values, number.ok_or_else(build_error)?)
-            }
+            (Operation::Set, Some(Aggregate::Max)) => encode_maximum(metric, self.values.clone())?,
             (_, aggregate) => {
                 return Err(ClientError::WrongMethod {
                     metric_name: name.clone(),
@@ -127,6 +119,35 @@ impl Recording {
             values,
             number,
         })
+    }
+}
+
+/// Returns the encoded values and the number. Equal numbers get one text, whatever the caller's notation.
+fn encode_maximum(metric: &Metric, mut values: Vec<String>) -> Result<(Vec<String>, f64)> {
+    let index = metric.attributes().len() - 1;
+    let attribute = &metric.attributes()[index];
+    let Some(number) = values.get(index).and_then(|text| parse_number(text)) else {
+        metric.encode_values(&values)?;
+        return Err(ValueError::NotNumeric(attribute.name.clone()).into());
+    };
+    let mut labels = attribute.values.iter().flat_map(|labels| labels.iter());
+    let label = labels.find(|label| parse_number(label) == Some(number));
+    values[index] = label.map_or_else(|| format_number(number), String::clone);
+    Ok((metric.encode_values(&values)?, number))
+}
+
+fn parse_number(text: &str) -> Option<f64> {
+    let number = text.trim_matches(' ').parse().ok();
+    number.filter(|number: &f64| number.is_finite())
+}
+
+/// Returns the text of ECMAScript's `String(number)`, which the TypeScript client reports.
+fn format_number(number: f64) -> String {
+    match number.abs() {
+        0.0 => "0".into(),
+        ..1e-6 => format!("{number:e}"),
+        ..1e21 => number.to_string(),
+        _ => format!("{number:e}").replace('e', "e+"),
     }
 }
 

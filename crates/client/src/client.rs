@@ -10,6 +10,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::recorder::{CallQueue, Writer};
+use crate::refused_calls::{ErrorHandler, RefusedCalls};
 use crate::store::read_state;
 use crate::stored_core::{StoredCore, TransportResult};
 use crate::transport::NoTransport;
@@ -27,13 +28,14 @@ pub struct Client {
     /// Never locked across a request, so [`Client::record`] does not wait for the network.
     stored: Arc<Mutex<StoredCore>>,
     queue: Arc<CallQueue>,
+    refused_calls: Arc<RefusedCalls>,
     metrics: Arc<[Metric]>,
     /// Started by the first [`Client::recorder`].
     writer: OnceLock<Writer>,
     transport: Arc<dyn Transport>,
     clock: Arc<dyn Clock>,
     drop_handler: Arc<dyn Fn(DroppedMeasurement) + Send + Sync>,
-    error_handler: Arc<dyn Fn(&ClientError) + Send + Sync>,
+    error_handler: ErrorHandler,
     /// Held for a whole pass, so that only one pass at a time sends.
     pass_lock: tokio::sync::Mutex<()>,
     /// Signals each change by the application to every loop and pass.
@@ -90,13 +92,20 @@ impl Client {
         store: Box<dyn StateStore>,
     ) -> Self {
         let (config, queue) = (core.config(), Arc::<CallQueue>::default());
+        let refused_calls = Arc::<RefusedCalls>::default();
         let batching_delay = config.max_send_delay.min(Duration::from_secs(1));
         let max_failure_count =
             config.metrics.len() + config.relay_urls.len() + config.randomness_urls.len() + 1;
         Self {
             metrics: config.metrics.as_slice().into(),
             queue: queue.clone(),
-            stored: Arc::new(Mutex::new(StoredCore { core, store, queue })),
+            refused_calls: refused_calls.clone(),
+            stored: Arc::new(Mutex::new(StoredCore {
+                core,
+                store,
+                queue,
+                refused_calls,
+            })),
             writer: OnceLock::new(),
             transport,
             clock: Arc::new(SystemClock),
@@ -127,13 +136,14 @@ impl Client {
         }
     }
 
-    /// Calls `handler`, from the pass, for each step that has failed and will be retried, and for each
-    /// call of a [`Recorder`] that has failed after its return.
+    /// Calls `handler`, from the pass, for each step that has failed and will be retried, and from
+    /// any of the client's threads for each call of a [`Recorder`] that is refused after its return.
     pub fn with_error_handler(
         self,
         handler: impl Fn(&ClientError) + Send + Sync + 'static,
     ) -> Self {
         let error_handler = Arc::new(handler);
+        self.refused_calls.set_handler(error_handler.clone());
         Self {
             error_handler,
             ..self
@@ -148,6 +158,7 @@ impl Client {
                 self.clock.clone(),
                 self.changes.clone(),
             );
+            let refused_calls = self.refused_calls.clone();
             Writer::spawn(self.queue.clone(), move |should_save| {
                 let mut stored = stored.lock();
                 let now_ms = stored.catch_up(&*clock);
@@ -156,6 +167,8 @@ impl Client {
                     _ = stored.save_changes(now_ms);
                     changes.send_replace(());
                 }
+                drop(stored);
+                refused_calls.report_errors();
             })
         });
         Recorder {
@@ -212,8 +225,13 @@ impl Client {
     }
 
     /// Blocks until every earlier call of a [`Recorder`] is saved. Call it before the process may be killed.
+    ///
+    /// Returns [`ClientError::QueuedCall`] once if any was refused since the previous `save`. The others
+    /// are saved then.
     pub fn save(&self) -> Result<()> {
-        self.update_core(StoredCore::save_changes)
+        let result = self.update_core(StoredCore::save_changes);
+        self.refused_calls.report_errors();
+        result.and_then(|()| self.refused_calls.take_result())
     }
 
     /// Stops collection, also across restarts. One write erases every value, total, report and secret,
@@ -349,6 +367,7 @@ impl Client {
                 },
             }
         }
+        self.refused_calls.report_errors();
         progress
     }
 

@@ -45,6 +45,7 @@ mod client;
 mod clock;
 mod oblivious;
 mod recorder;
+mod refused_calls;
 mod store;
 mod stored_core;
 mod transport;

@@ -6,10 +6,8 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use asterism_storage::{Disk, OsDisk, read_atomic, write_atomic};
+use asterism_storage::{Disk, FileLock, OsDisk, read_atomic, write_atomic};
 use parking_lot::Mutex;
-use rustix::fs::{FlockOperation, flock};
-use rustix::io::Errno;
 use zeroize::Zeroizing;
 
 use crate::{ClientError, Result};
@@ -21,6 +19,12 @@ const SEGMENT_DIRECTORY: &str = "segments";
 /// An empty file that precedes the lock file, and exists until the first state is saved. Without it,
 /// a missing state is lost. Releases up to 0.3.0 marked a new store with content in the lock file.
 const NEW_STORE_MARKER_NAME: &str = "new";
+/// The TypeScript client has files of its own, and one user must not report with both. So a client that
+/// finds the other's files takes the directory over with a marker, and treats a missing state of its own
+/// as lost. The other client then refuses the directory.
+const FOREIGN_NAME: &str = "initialized";
+const OWN_TAKEOVER_NAME: &str = "taken-over-by-rust";
+const FOREIGN_TAKEOVER_NAME: &str = "taken-over-by-typescript";
 
 /// Holds one byte string for one client. It contains secrets and plaintext measurements.
 pub trait StateStore: Send {
@@ -49,8 +53,8 @@ pub trait SegmentStore: StateStore {
 #[derive(Debug)]
 pub struct FileStore {
     disk: OsDisk,
-    lock: File,
-    marker_path: PathBuf,
+    lock: FileLock,
+    directory: PathBuf,
 }
 
 impl FileStore {
@@ -70,43 +74,58 @@ impl FileStore {
         let has_part = |name| directory.join(name).try_exists();
         let is_new =
             !(has_part(LOCK_NAME)? || has_part(FILE_NAME)? || has_part(SEGMENT_DIRECTORY)?);
-        let marker_path = std::path::absolute(directory.join(NEW_STORE_MARKER_NAME))?;
-        let mut options = File::options();
-        options.write(true).create(true).truncate(false);
-        #[cfg(unix)]
-        std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
         if is_new {
-            options.open(&marker_path)?;
+            open_private_file(&directory.join(NEW_STORE_MARKER_NAME))?;
             disk.sync_directory("".as_ref())?;
-        }
-        let lock = options.open(directory.join(LOCK_NAME))?;
-        // On Android, `File::try_lock` always fails as unsupported.
-        match flock(&lock, FlockOperation::NonBlockingLockExclusive) {
-            Ok(()) => {}
-            Err(Errno::WOULDBLOCK) => {
-                return Err(io::Error::other("another client is using it"));
-            }
-            Err(error) => return Err(error.into()),
         }
         Ok(Self {
             disk,
-            lock,
-            marker_path,
+            lock: FileLock::acquire(open_private_file(&directory.join(LOCK_NAME))?)?,
+            directory: std::path::absolute(directory)?,
         })
     }
 
+    fn has_file(&self, name: &str) -> io::Result<bool> {
+        self.directory.join(name).try_exists()
+    }
+
+    /// Fails if another client has the directory. A forked child inherits no lock, so it takes its own.
+    fn claim_directory(&mut self) -> io::Result<()> {
+        if !self.lock.is_held() {
+            self.lock = FileLock::acquire(open_private_file(&self.directory.join(LOCK_NAME))?)?;
+        }
+        if self.has_file(FOREIGN_TAKEOVER_NAME)? {
+            return Err(io::Error::other(format!(
+                "the TypeScript client has taken over {}, and a user must report with only one client",
+                self.directory.display()
+            )));
+        }
+        if self.has_file(FOREIGN_NAME)? && !self.has_file(OWN_TAKEOVER_NAME)? {
+            open_private_file(&self.directory.join(OWN_TAKEOVER_NAME))?;
+            self.disk.sync_directory("".as_ref())?;
+        }
+        Ok(())
+    }
+
+    fn has_lock_content(&self) -> io::Result<bool> {
+        Ok(self.has_file(LOCK_NAME)?
+            && std::fs::metadata(self.directory.join(LOCK_NAME))?.len() > 0)
+    }
+
     fn is_marked_new(&self) -> io::Result<bool> {
-        Ok(self.marker_path.try_exists()? || self.lock.metadata()?.len() > 0)
+        let has_marker = self.has_file(NEW_STORE_MARKER_NAME)? || self.has_lock_content()?;
+        Ok(has_marker && !self.has_file(OWN_TAKEOVER_NAME)?)
     }
 
     fn remove_new_store_marker(&self) -> io::Result<()> {
-        if self.marker_path.try_exists()? {
-            std::fs::remove_file(&self.marker_path)?;
+        if self.has_file(NEW_STORE_MARKER_NAME)? {
+            std::fs::remove_file(self.directory.join(NEW_STORE_MARKER_NAME))?;
             self.disk.sync_directory("".as_ref())?;
         }
-        if self.lock.metadata()?.len() > 0 {
-            self.lock.set_len(0)?;
-            self.lock.sync_all()?;
+        if self.has_lock_content()? {
+            let lock = open_private_file(&self.directory.join(LOCK_NAME))?;
+            lock.set_len(0)?;
+            lock.sync_all()?;
         }
         Ok(())
     }
@@ -127,15 +146,17 @@ impl FileStore {
     }
 }
 
-impl Drop for FileStore {
-    /// Closing is not enough: a child process shares the lock between its fork and its exec.
-    fn drop(&mut self) {
-        _ = flock(&self.lock, FlockOperation::Unlock);
-    }
+fn open_private_file(path: &Path) -> io::Result<File> {
+    let mut options = File::options();
+    options.write(true).create(true).truncate(false);
+    #[cfg(unix)]
+    std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
+    options.open(path)
 }
 
 impl StateStore for FileStore {
     fn load_state(&mut self) -> io::Result<Option<Vec<u8>>> {
+        self.claim_directory()?;
         let state = self.read_file(FILE_NAME.as_ref())?;
         if state.is_some() {
             self.remove_new_store_marker()?;
@@ -147,6 +168,7 @@ impl StateStore for FileStore {
     }
 
     fn save_state(&mut self, state: &[u8]) -> io::Result<()> {
+        self.claim_directory()?;
         self.write_file(FILE_NAME.as_ref(), state)?;
         self.remove_new_store_marker()
     }
@@ -216,13 +238,26 @@ mod tests {
     use super::{FileStore, StateStore};
 
     #[test]
-    fn store_reopens_while_another_descriptor_shares_its_lock_file() {
+    fn directory_of_the_typescript_client_is_a_lost_state_and_is_taken_over() {
         let directory = tempfile::tempdir().unwrap();
-        let store = FileStore::open(&directory).unwrap();
-        let _inherited_descriptor = store.lock.try_clone().unwrap();
-        assert!(FileStore::open(&directory).is_err());
-        drop(store);
-        FileStore::open(&directory).unwrap();
+        std::fs::write(directory.path().join("initialized"), "").unwrap();
+        let mut store = FileStore::open(&directory).unwrap();
+        let error = store.load_state().unwrap_err();
+        assert_eq!(error.kind(), std::io::ErrorKind::InvalidData);
+        assert!(directory.path().join("taken-over-by-rust").exists());
+        store.save_state(b"state").unwrap();
+        assert_eq!(store.load_state().unwrap().unwrap(), b"state");
+    }
+
+    #[test]
+    fn directory_that_the_typescript_client_has_taken_over_is_refused() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut store = FileStore::open(&directory).unwrap();
+        store.save_state(b"state").unwrap();
+        std::fs::write(directory.path().join("taken-over-by-typescript"), "").unwrap();
+        store.save_state(b"later state").unwrap_err();
+        let error = store.load_state().unwrap_err();
+        assert_eq!(error.kind(), std::io::ErrorKind::Other);
     }
 
     #[test]

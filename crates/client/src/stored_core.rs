@@ -5,6 +5,7 @@ use std::sync::Arc;
 use asterism_client_core::{Action, ClientCore, RequestId};
 
 use crate::recorder::CallQueue;
+use crate::refused_calls::RefusedCalls;
 use crate::transport::describe_error;
 use crate::{ClientError, Clock, ConnectError, HttpResponse, Result, StateStore, TransportError};
 
@@ -14,6 +15,7 @@ pub(crate) struct StoredCore {
     pub core: ClientCore,
     pub store: Box<dyn StateStore>,
     pub queue: Arc<CallQueue>,
+    pub refused_calls: Arc<RefusedCalls>,
 }
 
 impl StoredCore {
@@ -54,7 +56,9 @@ impl StoredCore {
             if let Some(uptime_ms) = call.uptime_ms {
                 self.core.observe_uptime(uptime_ms, call.unix_ms);
             }
-            self.core.apply_deferred(&call.recording, call.unix_ms);
+            if let Err(error) = self.core.apply(&call.recording, call.unix_ms) {
+                self.refused_calls.push_error(error);
+            }
         }
         let now_ms = clock.read_unix_ms();
         if let Some(uptime_ms) = clock.read_uptime_ms() {

@@ -2,7 +2,7 @@
 
 import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { ClientError, rejectUnknownKeys, validateInteger } from "../errors.js";
-import { Buckets, type BucketsDefinition } from "./buckets.js";
+import { Buckets, DECIMAL_PATTERN, type BucketsDefinition } from "./buckets.js";
 import { encodeInteger, encodeText } from "./encoding.js";
 
 const DEFAULT_MAX_BYTES = 30;
@@ -80,6 +80,12 @@ export class Attribute {
     if (sizeBytes > this.maxBytes)
       this.refuseValue(`has ${sizeBytes} bytes, above maxBytes ${this.maxBytes}`);
     return value;
+  }
+
+  /** Returns the one text of `number`: the first declared value that equals it, or its shortest form. */
+  formatNumber(number: number): string {
+    const isEqual = (label: string) => DECIMAL_PATTERN.test(label) && Number(label) === number;
+    return this.labels?.find(isEqual) ?? String(number);
   }
 
   /** Returns the value field for a result of `encodeValue`. */

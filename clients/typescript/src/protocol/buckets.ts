@@ -8,7 +8,7 @@ import { encodeInteger } from "./encoding.js";
 const SCALES = ["linear", "exponential"] as const;
 const MAX_BUCKET_COUNT = 200;
 /** `Number` alone also accepts an empty string and other bases. */
-const DECIMAL_PATTERN = /^ *[+-]?(\d+(\.\d*)?|\.\d+)(e[+-]?\d+)? *$/i;
+export const DECIMAL_PATTERN = /^ *[+-]?(\d+(\.\d*)?|\.\d+)(e[+-]?\d+)? *$/i;
 
 /** Divides the numbers from `min` up to `max`. Two more buckets hold those below and the rest. */
 export interface BucketsDefinition {

@@ -12,6 +12,8 @@ const MODES = ["all_values", "single_value", "differentially_private"] as const;
 /** The index of an aggregate, plus 1, is in the digest. */
 const AGGREGATES = ["count", "sum", "max", "last"] as const;
 const HEADER_SIZE_BYTES = 27;
+/** The OPRF input has at most 65,535 bytes: a digest, an epoch, and each value with its length. */
+const MAX_MEASUREMENT_SIZE_BYTES = 65_535 - 36;
 /** A layer's tag, `y` and authentication tag. */
 const LAYER_OVERHEAD_BYTES = 48;
 
@@ -129,7 +131,11 @@ export class Metric {
         `metric ${this.name} expects an array of ${this.attributes.length} values`,
       );
     }
-    return this.attributes.map((attribute, index) => attribute.encodeValue(values[index]));
+    const encoded = this.attributes.map((attribute, index) => attribute.encodeValue(values[index]));
+    const sizeBytes = encoded.reduce((sum, value) => sum + encodeText(value).length, 0);
+    if (sizeBytes <= MAX_MEASUREMENT_SIZE_BYTES) return encoded;
+    const message = `the values have ${sizeBytes} bytes with their lengths, expected at most ${MAX_MEASUREMENT_SIZE_BYTES}`;
+    throw new ClientError("value", message);
   }
 
   buildContext(epoch: number): Uint8Array {

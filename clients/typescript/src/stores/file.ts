@@ -16,6 +16,14 @@ import { WritePriority } from "./write-priority.js";
 const TEMPORARY_PREFIX = "state.temporary-";
 /** Created after the first state, so that a missing state is not mistaken for a new store. */
 const MARKER_NAME = "initialized";
+/**
+ * The Rust client, which the other languages share, has files of its own. One user must not report
+ * with both. So a client that finds the other's files takes the directory over with a marker, and
+ * treats a missing state of its own as lost. The other client then refuses the directory.
+ */
+const FOREIGN_NAMES = ["lock", "state"];
+const OWN_TAKEOVER_NAME = "taken-over-by-typescript";
+const FOREIGN_TAKEOVER_NAME = "taken-over-by-rust";
 const MAX_ATTEMPT_COUNT = 1000;
 
 /** A file of mode 0600 on a local file system with hard links. Processes can share it. */
@@ -88,12 +96,26 @@ export class FileStore implements StateStore {
   private async readLatestGeneration(): Promise<{ generation: number; state?: string }> {
     const names = await readdir(this.directory);
     const generation = Math.max(0, ...names.map((name) => parseGeneration(name) ?? 0));
+    const hasForeignFiles = await this.takeOverDirectory(names);
     if (generation === 0)
-      return { generation, state: names.includes(MARKER_NAME) ? "" : undefined };
+      return { generation, state: hasForeignFiles || names.includes(MARKER_NAME) ? "" : undefined };
     return {
       generation,
       state: await readFile(join(this.directory, `state.${generation}`), "utf8"),
     };
+  }
+
+  /** Returns whether the Rust client has used the directory, whose entries are `names`. */
+  private async takeOverDirectory(names: string[]): Promise<boolean> {
+    if (names.includes(FOREIGN_TAKEOVER_NAME))
+      throw new Error(
+        `a client in another language has taken over ${this.directory}, and a user must report with only one`,
+      );
+    if (names.includes(OWN_TAKEOVER_NAME)) return true;
+    if (!FOREIGN_NAMES.every((name) => names.includes(name))) return false;
+    await writeFile(join(this.directory, OWN_TAKEOVER_NAME), "", { flag: "a", mode: 0o600 });
+    await syncDirectory(this.directory);
+    return true;
   }
 
   private async removeObsoleteFiles(names: string[], generation: number): Promise<void> {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use asterism_protocol::MetricId;
+use asterism_protocol::{Epoch, MetricId};
 use serde::{Deserialize, Serialize};
 
 use crate::{ClientError, Result};
@@ -27,6 +27,9 @@ pub struct Imports {
     by_digest: BTreeMap<ContentDigest, Import>,
     /// The imports that a release up to 0.3.1 left unfinished.
     migrated_digests: BTreeSet<ContentDigest>,
+    /// The epoch in which each import of totals first sealed a report. It follows the state, from version 5.
+    #[serde(skip)]
+    pub first_epochs: BTreeMap<ContentDigest, Epoch>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -91,6 +94,21 @@ impl Imports {
         self.migrated_digests.extend(self.by_digest.keys());
     }
 
+    /// Assigns `epoch` to the imports of a release that stored none.
+    pub fn assign_first_epochs(&mut self, epoch: Epoch) {
+        let imports = (self.by_digest.iter()).filter(|(_, import)| import.sealed_count > 0);
+        self.first_epochs = imports.map(|(&digest, _)| (digest, epoch)).collect();
+    }
+
+    /// Binds the current import to `epoch`, or fails if it has sealed reports in another one.
+    pub fn bind_epoch(&mut self, epoch: Epoch) -> Result<()> {
+        let entry = self.current_digest.map(|own| self.first_epochs.entry(own));
+        match entry.map_or(epoch, |entry| *entry.or_insert(epoch)) {
+            first_epoch if first_epoch == epoch => Ok(()),
+            first_epoch => Err(ClientError::ImportEpochEnded(first_epoch)),
+        }
+    }
+
     /// Returns the number of measurements that an earlier import of `digest` has sealed.
     pub fn begin_import(&mut self, digest: ContentDigest) -> usize {
         self.current_digest = Some(digest);
@@ -133,6 +151,7 @@ impl Imports {
         if let Some(digest) = self.current_digest.take() {
             self.by_digest.remove(&digest);
             self.migrated_digests.remove(&digest);
+            self.first_epochs.remove(&digest);
         }
     }
 

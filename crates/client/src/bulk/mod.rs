@@ -1,5 +1,6 @@
 //! Reporting for many clients from one process.
 
+mod client_secrets;
 mod imports;
 mod requests;
 mod services;
@@ -12,7 +13,7 @@ use std::thread;
 
 use asterism_client_core::sealing::{
     RandomnessCache, SealedReport, SecretBytes, can_report, derive_mark, derive_share_id,
-    generate_header, hash_parts, is_sampled, select_slot,
+    generate_header, is_sampled, select_slot,
 };
 use asterism_client_core::services::{EpochKey, KEY_DESTROYED_STATUS, Numbering};
 use asterism_oprf::MAX_INPUT_COUNT;
@@ -21,6 +22,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use sha2::{Digest, Sha256};
 
+use self::client_secrets::ClientSecrets;
 use self::imports::ChunkOutcome;
 pub use self::imports::UnconfirmedAction;
 use self::requests::{
@@ -36,7 +38,7 @@ use crate::{
 };
 
 /// The format of the state and of its segments.
-const STORE_VERSION: u8 = 4;
+const STORE_VERSION: u8 = 5;
 const BATCH_SIZE_BYTES: usize = 512 << 10;
 const MAX_CACHED_PREFIXES: usize = 1 << 20;
 const MIN_MEASUREMENTS_PER_THREAD: usize = 256;
@@ -45,7 +47,8 @@ const MIN_MEASUREMENTS_PER_THREAD: usize = 256;
 #[derive(Clone)]
 pub struct Measurement {
     /// Measurements with equal IDs belong to one client. The ID is never sent.
-    /// In separate submissions, so do `7` and `7.0`, which a data frame writes for one integer.
+    /// So do `007` and `7`, and in separate submissions `7` and `7.0`, which a spreadsheet or a data frame
+    /// writes for one integer.
     pub client_id: String,
     /// One value per attribute.
     pub values: Vec<String>,
@@ -170,6 +173,8 @@ impl BulkSubmitter {
     /// Sends one report per measurement that the metric's mode admits, and returns their epoch once
     /// all are acknowledged.
     ///
+    /// An import of an aggregate's totals fails with [`ClientError::ImportEpochEnded`] in a later epoch.
+    ///
     /// If any measurement is invalid, none is sent. A failing request is retried for a minute. Each
     /// call waits for several fsyncs and seals on all cores, so pass large slices.
     pub async fn submit(
@@ -198,6 +203,9 @@ impl BulkSubmitter {
                 result => break result.map(|()| (key.epoch, selected))?,
             }
         };
+        if metric.aggregate().is_some() {
+            self.state.imports.bind_epoch(epoch)?;
+        }
         self.mark_unsampled_clients(epoch, &metric, &measurements)?;
         self.fill_outbox(epoch, &metric, &selected);
         self.excluded_count += measurements.len() - selected.len();
@@ -234,12 +242,12 @@ impl BulkSubmitter {
             measurements
                 .iter()
                 .try_for_each(|measurement| metric.validate_values(&measurement.values))?;
-            let mut client_ids = HashSet::new();
+            let (secrets, mut client_ids) = (self.get_client_secrets(), HashSet::new());
             selected.retain(|measurement| {
-                let (root_secret, client_id) = (self.get_root_secret(), &measurement.client_id);
-                let secret = derive_client_secret(root_secret, client_id);
+                let client_id = secrets.normalize_id(&measurement.client_id);
+                let secret = secrets.derive_secret(client_id);
                 client_ids.insert(client_id)
-                    && !derive_alias_secret(root_secret, client_id).is_some_and(|alias| {
+                    && !secrets.derive_alias_secret(client_id).is_some_and(|alias| {
                         (self.state.shares).contains_share(&derive_mark(metric, &alias))
                     })
                     && can_report(metric, &secret, |mark| {
@@ -257,12 +265,12 @@ impl BulkSubmitter {
     /// marks of the clients outside the sample, so those would be sampled again.
     fn check_notation(&self, metric: &Metric, measurements: &[Measurement]) -> Result<()> {
         let has_reported_as_alias = |measurement: &&Measurement| {
-            derive_alias_secret(self.get_root_secret(), &measurement.client_id).is_some_and(
-                |alias| {
+            self.get_client_secrets()
+                .derive_alias_secret(&measurement.client_id)
+                .is_some_and(|alias| {
                     is_sampled(metric, &alias)
                         && (self.state.shares).contains_share(&derive_mark(metric, &alias))
-                },
-            )
+                })
         };
         match measurements.iter().find(has_reported_as_alias) {
             Some(Measurement { client_id, .. }) => Err(ClientError::Config(format!(
@@ -283,10 +291,10 @@ impl BulkSubmitter {
         if metric.mode() != Mode::DifferentiallyPrivate {
             return Ok(());
         }
-        let (root_secret, shares) = (self.get_root_secret(), &self.state.shares);
+        let (secrets, shares) = (self.get_client_secrets(), &self.state.shares);
         let marks = Vec::from_iter(measurements.iter().filter_map(|measurement| {
-            let alias = derive_alias_secret(root_secret, &measurement.client_id)?;
-            let secret = derive_client_secret(root_secret, &measurement.client_id);
+            let alias = secrets.derive_alias_secret(&measurement.client_id)?;
+            let secret = secrets.derive_secret(&measurement.client_id);
             let marks = [&secret, &alias].map(|secret| derive_mark(metric, secret));
             let is_marked = marks.iter().any(|mark| shares.contains_share(mark));
             (!is_marked && !is_sampled(metric, &secret)).then_some(marks[0])
@@ -294,8 +302,11 @@ impl BulkSubmitter {
         (self.state.shares).append_marks(&mut *self.store, epoch, marks)
     }
 
-    fn get_root_secret(&self) -> &SecretBytes {
-        (self.state.root_secret.as_ref()).expect("pin_epoch checks the secret")
+    fn get_client_secrets(&self) -> ClientSecrets {
+        ClientSecrets {
+            root_secret: (self.state.root_secret.clone()).expect("pin_epoch checks the secret"),
+            ignores_leading_zeros: self.state.ignores_leading_zeros,
+        }
     }
 
     async fn fetch_randomness(
@@ -332,7 +343,7 @@ impl BulkSubmitter {
             epoch,
             schedule: &self.services.schedule,
             randomness: &self.randomness,
-            root_secret: &self.get_root_secret().clone(),
+            secrets: self.get_client_secrets(),
             shares: &self.state.shares,
         };
         let thread_count = thread::available_parallelism().map_or(1, usize::from);
@@ -417,7 +428,7 @@ struct Sealer<'a> {
     epoch: Epoch,
     schedule: &'a Schedule,
     randomness: &'a RandomnessCache,
-    root_secret: &'a SecretBytes,
+    secrets: ClientSecrets,
     shares: &'a SegmentedShareSet,
 }
 
@@ -458,34 +469,17 @@ impl Sealer<'_> {
 
     /// Returns the secret of the ID's other notation if only that one has a share of `first_tag`.
     fn select_secret(&self, client_id: &str, first_tag: Tag) -> SecretBytes {
-        let secret = derive_client_secret(self.root_secret, client_id);
+        let secret = self.secrets.derive_secret(client_id);
         let has_share = |secret: &SecretBytes| {
             (self.shares).contains_share(&derive_share_id(secret, &first_tag.0))
         };
         // In the other modes, `select_measurements` has excluded such a client.
         (self.metric.mode() == Mode::AllValues)
-            .then(|| derive_alias_secret(self.root_secret, client_id))
+            .then(|| self.secrets.derive_alias_secret(client_id))
             .flatten()
             .filter(|alias| has_share(alias) && !has_share(&secret))
             .unwrap_or(secret)
     }
-}
-
-/// Returns the secret of `7.0` for the `client_id` `7`, and the reverse.
-fn derive_alias_secret(root_secret: &SecretBytes, client_id: &str) -> Option<SecretBytes> {
-    let (integer, suffix) = (client_id.strip_suffix(".0")).map_or((client_id, ".0"), |id| (id, ""));
-    integer.parse::<i64>().ok()?;
-    let alias = [integer, suffix].concat();
-    Some(derive_client_secret(root_secret, &alias))
-}
-
-fn derive_client_secret(root_secret: &SecretBytes, client_id: &str) -> SecretBytes {
-    hash_parts(&[
-        b"asterism-v1 bulk client",
-        root_secret.as_slice(),
-        client_id.as_bytes(),
-    ])
-    .into()
 }
 
 fn group_by_values<'a>(

@@ -31,6 +31,9 @@ pub struct BulkState {
     has_lost_segment: bool,
     pub outbox: Vec<SealedReport>,
     pub imports: Imports,
+    /// Whether `007` is the client `7`. It is fixed for an epoch, and follows the state from version 5.
+    #[serde(skip)]
+    pub ignores_leading_zeros: bool,
 }
 
 /// The state of releases 0.2.0 and 0.3.0.
@@ -78,7 +81,12 @@ impl BulkState {
                 Some(1) => decode_state(bytes).map(Self::from_version_1),
                 Some(2) => decode_state(bytes).map(Self::from_version_2),
                 Some(3) => decode_state(bytes).map(Self::from_version_3),
-                _ => decode_state(bytes),
+                Some(4) => decode_state(bytes).map(Self::from_version_4),
+                _ => decode_state(bytes).map(|(mut state, epochs, ignores_zeros): (Self, _, _)| {
+                    (state.imports.first_epochs, state.ignores_leading_zeros) =
+                        (epochs, ignores_zeros);
+                    state
+                }),
             },
             StoredState::Lost => None,
         };
@@ -96,7 +104,8 @@ impl BulkState {
     }
 
     pub fn save(&self, store: &mut dyn SegmentStore) -> Result<()> {
-        (store.save_state(&encode_state(STORE_VERSION, self))).map_err(ClientError::Store)
+        let value = (self, &self.imports.first_epochs, self.ignores_leading_zeros);
+        (store.save_state(&encode_state(STORE_VERSION, &value))).map_err(ClientError::Store)
     }
 
     /// Returns whether `key` starts a new epoch, or an error if no report may be sealed under it.
@@ -109,7 +118,7 @@ impl BulkState {
         let is_new_epoch = (self.key).map_or(Ok(true), |pinned| pinned.check_successor(key))?;
         self.numbering = Some(numbering);
         if is_new_epoch {
-            self.key = Some(key);
+            (self.key, self.ignores_leading_zeros) = (Some(key), true);
             self.root_secret = (!std::mem::take(&mut self.has_lost_secret))
                 .then(|| Zeroizing::new(create_generator().random()));
             (self.shares, self.has_lost_segment) = Default::default();
@@ -166,7 +175,8 @@ impl BulkState {
 
     fn from_version_2(state: Version2) -> Self {
         let pending_id = state.outbox.last().and_then(get_metric_id);
-        Self {
+        Self::from_version_4(Self {
+            ignores_leading_zeros: false,
             numbering: state.numbering,
             key: state.key,
             root_secret: state.root_secret,
@@ -175,12 +185,20 @@ impl BulkState {
             has_lost_segment: false,
             outbox: state.outbox,
             imports: Imports::from_version_1(state.import, state.suspended_imports, pending_id),
-        }
+        })
     }
 
     /// Release 0.3.1 stored the same fields, but `submit` now refuses some files that it accepted.
     fn from_version_3(mut state: Self) -> Self {
         state.imports.mark_all_migrated();
+        Self::from_version_4(state)
+    }
+
+    /// No unfinished import has sealed a report after the last pinned epoch.
+    fn from_version_4(mut state: Self) -> Self {
+        if let Some(key) = state.key {
+            state.imports.assign_first_epochs(key.epoch);
+        }
         state
     }
 }

@@ -458,7 +458,13 @@ async fn batches_grow_again_after_a_slow_failure_of_a_distant_collector() {
 #[tokio::test]
 async fn integer_id_in_two_notations_sends_one_share() {
     for (mode, report_count) in [(Mode::AllValues, 3), (Mode::SingleValue, 2)] {
-        for client_ids in [["7", "7.0", "8.0"], ["7.0", "7", "7.1"]] {
+        for client_ids in [
+            ["7", "7.0", "8.0"],
+            ["7.0", "7", "7.1"],
+            ["007", "7", "70"],
+            ["7.0", "007", "0"],
+            ["0", "000", "00a"],
+        ] {
             let (mock, store) = (Mock::new(), MemoryStore::default());
             mock.lock().mode = mode;
             for client_id in client_ids {
@@ -524,4 +530,29 @@ async fn ids_of_release_0_3_are_refused_in_another_notation() {
     let error = submit_private_ids(&mock, &store, ".0").await.unwrap_err();
     assert!(error.to_string().contains("another notation"), "{error}");
     assert_eq!(mock.lock().reports.len(), report_count);
+}
+
+#[tokio::test(start_paused = true)]
+async fn import_of_totals_continues_only_in_its_first_epoch() {
+    let (mock, store, mut config) = (Mock::new(), MemoryStore::default(), create_config());
+    let metric = Metric::new("searches", 50, vec![Attribute::new("total", 8)]).unwrap();
+    config.metrics = vec![metric.with_aggregate(Aggregate::Count).unwrap()];
+    mock.lock().extra_metrics = config.metrics.clone();
+    let submit_total = async |content, client_id: &str| {
+        let connection = BulkSubmitter::connect(config.clone(), mock.clone(), store.clone());
+        let mut submitter = connection.await.unwrap();
+        submitter.begin_import([content]);
+        let measurement = Measurement {
+            client_id: client_id.into(),
+            values: vec!["7".into()],
+        };
+        submitter.submit("searches", &[measurement]).await
+    };
+    submit_total("file", "a").await.unwrap();
+    submit_total("file", "b").await.unwrap();
+    mock.advance_time(7 * DAY_MS);
+    let error = submit_total("file", "c").await.unwrap_err();
+    assert!(matches!(error, ClientError::ImportEpochEnded(epoch) if epoch == Epoch::new(100)));
+    submit_total("next file", "a").await.unwrap();
+    assert_eq!(mock.list_epochs(), [100, 100, 101]);
 }

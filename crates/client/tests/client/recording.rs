@@ -200,3 +200,69 @@ async fn running_client_sends_each_total_of_an_epoch_that_is_shorter_than_the_gr
         assert_eq!(relays.mock.lock().reports.len(), expected_count);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn labels_that_exceed_the_oprf_input_together_are_refused() {
+    let labels = [("x", 8192), ("y", 8139), ("z", 8140)].map(|(text, count)| text.repeat(count));
+    let create_attribute = |index| Attribute {
+        values: Some(labels.clone().into()),
+        ..Attribute::new(format!("a{index}"), 8192)
+    };
+    let (relays, mut config) = (MockRelays::new(), create_relay_config());
+    config.metrics = vec![Metric::new("long", 50, (0..8).map(create_attribute).collect()).unwrap()];
+    relays.lock().extra_metrics = config.metrics.clone();
+    let client = relays.open_client(config, &MemoryStore::default());
+    let record_labels = |last| client.record("long", &[&[&labels[0]; 7][..], &[last]].concat());
+    assert!(matches!(
+        record_labels(&labels[2]),
+        Err(ClientError::Value(_))
+    ));
+    record_labels(&labels[1]).unwrap();
+    client.flush().await;
+    assert_eq!(relays.mock.list_epochs(), [100]);
+}
+
+#[test]
+fn maximum_is_reported_as_the_label_that_equals_its_number() {
+    let attribute = Attribute {
+        values: Some(["other", "1.0", "1.5"].map(String::from).into()),
+        fallback: Some("other".into()),
+        ..Attribute::new("scale", 8)
+    };
+    let metric = Metric::new("zoom", 50, vec![attribute]).unwrap();
+    let client =
+        Client::open_for_test(vec![metric.with_aggregate(Aggregate::Max).unwrap()]).unwrap();
+    client.set("zoom", &["1"]).unwrap();
+    assert_eq!(list_values(&client), [("1.0".into(), 1)]);
+}
+
+/// Returns a client whose queue takes one measurement, and the errors of its handler.
+fn open_client_with_short_queue(relays: &Arc<MockRelays>) -> (Client, Arc<Mutex<Vec<String>>>) {
+    let (mut config, errors) = (create_relay_config(), Arc::<Mutex<Vec<_>>>::default());
+    config.max_pending_count = 1;
+    let own_errors = errors.clone();
+    let client = (relays.open_client(config, &MemoryStore::default()))
+        .with_error_handler(move |error| own_errors.lock().push(error.to_string()));
+    (client, errors)
+}
+
+#[tokio::test]
+async fn refused_call_of_a_recorder_is_reported_without_a_pass() {
+    let (client, errors) = open_client_with_short_queue(&MockRelays::new());
+    let recorder = client.recorder();
+    (0..3).for_each(|_| recorder.record("m0", &["a", "b"]).unwrap());
+    let error = client.save().unwrap_err();
+    assert!(error.to_string().contains("max_pending_count"), "{error}");
+    client.save().unwrap();
+    recorder.record("m0", &["a", "b"]).unwrap();
+    drop(client);
+    assert_eq!(errors.lock().len(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn refused_call_of_a_recorder_does_not_end_a_pass() {
+    let relays = MockRelays::new();
+    let (client, _) = open_client_with_short_queue(&relays);
+    (0..100).for_each(|_| client.recorder().record("m0", &["a", "b"]).unwrap());
+    assert_eq!(client.process_pending().await.acknowledged_count, 1);
+}

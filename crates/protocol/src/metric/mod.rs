@@ -27,6 +27,9 @@ pub const MAX_ATTRIBUTE_COUNT: usize = 16;
 /// Maximum size of a report.
 pub const MAX_REPORT_SIZE_BYTES: usize = 32_768;
 
+/// The OPRF input has at most 65,535 bytes: a digest, an epoch, and each value with a 2-byte length.
+/// The report's size does not bound it, because a label travels as an index.
+const MAX_MEASUREMENT_SIZE_BYTES: usize = u16::MAX as usize - 36;
 const MAX_NAME_SIZE_BYTES: usize = 128;
 const V1_MAX_NAME_SIZE_BYTES: usize = 64;
 const V1_MAX_VALUE_SIZE_BYTES: u16 = 4096;
@@ -275,10 +278,15 @@ impl Metric {
         if values.len() != self.attributes().len() {
             return Err(self.build_count_error(values.len()));
         }
-        values
-            .iter()
-            .enumerate()
-            .try_for_each(|(layer_index, value)| self.validate_value(layer_index, value.as_ref()))
+        let mut size_bytes = 0;
+        for (layer_index, value) in values.iter().map(AsRef::as_ref).enumerate() {
+            self.validate_value(layer_index, value)?;
+            size_bytes += size_of::<u16>() + value.len();
+        }
+        match size_bytes {
+            ..=MAX_MEASUREMENT_SIZE_BYTES => Ok(()),
+            _ => Err(ValueError::MeasurementSize(size_bytes)),
+        }
     }
 
     pub(crate) fn validate_value(&self, layer_index: usize, value: &str) -> Result<(), ValueError> {
@@ -505,4 +513,9 @@ pub enum ValueError {
         /// The attribute's limit.
         max_bytes: u16,
     },
+    /// The values are too long together. Only long labels can cause that.
+    #[error(
+        "the values have {0} bytes with their lengths, expected at most {MAX_MEASUREMENT_SIZE_BYTES}"
+    )]
+    MeasurementSize(usize),
 }

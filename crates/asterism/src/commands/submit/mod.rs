@@ -131,7 +131,17 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     }
     if sent_count < rows.len() {
         notations.save()?;
-        send_rows(&mut submitter, &metric, &rows, sent_count).await?;
+        let result = send_rows(&mut submitter, &metric, &rows, sent_count).await;
+        match result.as_ref().map_err(anyhow::Error::downcast_ref) {
+            Err(Some(ClientError::ImportEpochEnded(epoch)))
+                if matches!(arguments.unconfirmed, Some(UnconfirmedArgument::Skip)) =>
+            {
+                print_line(format_args!(
+                    "The remaining rows were skipped, because their epoch {epoch} has ended."
+                ))?
+            }
+            _ => result?,
+        }
     }
     // After any failure the command is repeated, so the import ends last, and its end cannot fail it.
     if let Err(error) = submitter.finish_import() {
@@ -191,6 +201,8 @@ fn describe_failure(error: ClientError) -> anyhow::Error {
             indexes.start + 1,
             indexes.end
         ),
+        ClientError::ImportEpochEnded(_) => anyhow!(error)
+            .context("repeat the command with `--unconfirmed skip` to give up the remaining rows"),
         error => anyhow!(error).context("repeat the command to resume"),
     }
 }
