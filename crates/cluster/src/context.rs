@@ -17,7 +17,7 @@ use crate::latency_demand::LatencyDemand;
 use crate::message::{Caller, Message, Request, Response};
 use crate::metadata::{Loss, RebuildChange};
 use crate::resource_budget::ResourceBudget;
-use crate::store_calls::{StoreCall, StoreCallTable, StoreContinuation};
+use crate::store_calls::{StoreCallTable, StoreContinuation};
 use crate::time::Timestamp;
 use crate::tuning::{HEARTBEAT_TICKS, TICK_INTERVAL_MS, Tuning};
 
@@ -137,7 +137,8 @@ impl Context {
         self.send_message(target, Message::Request(call_id, request));
     }
 
-    /// Sends `request` to the report log's store once. `continuation` gets exactly one result.
+    /// Sends `request` to the report log's store until it succeeds. `continuation` gets exactly one
+    /// response, unless the call is cancelled. See [`crate::store_calls`].
     pub fn call_store(&mut self, request: StoreRequest, continuation: StoreContinuation) {
         self.call_store_with(move || request, continuation);
     }
@@ -148,16 +149,8 @@ impl Context {
         create_request: impl FnOnce() -> StoreRequest + Send + 'static,
         continuation: StoreContinuation,
     ) {
-        let may_start = continuation.checks_owner() || self.store_calls.owner_check.has_passed();
-        let call = StoreCall {
-            call_id: self.store_calls.insert_call(continuation),
-            create_request: Box::new(create_request),
-        };
-        if may_start {
-            self.actions.push_back(Action::CallStore(call));
-        } else if let Some(request) = self.store_calls.owner_check.hold_call(call) {
-            self.call_store(request, StoreContinuation::OwnerCheck);
-        }
+        (self.store_calls).insert_call(Box::new(create_request), continuation);
+        (self.store_calls).start_due_calls(self.now.monotonic_ms, &mut self.actions);
     }
 
     pub fn start_job(&mut self, task: Task) {

@@ -1,15 +1,37 @@
-//! Requests to the report log's store that await a response.
+//! The one place that repeats requests to the report log's store.
+//!
+//! A caller gets a proven response, or keeps waiting. Each failed request is repeated alone, with
+//! the same content and a backoff, so no caller has a retry loop. Meanwhile
+//! [`StoreCallTable::find_failure`] tells it why it waits. See `journal/store-errors.md`.
 
-use std::collections::BTreeMap;
+mod access;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, LazyLock};
 
 use asterism_report_log::{StoreError, StoreRequest, StoreResponse};
 
+pub(crate) use self::access::StoreAccess;
+use crate::event::Action;
 use crate::facts::OwnerCheck;
 use crate::rebuild::RebuildCall;
 use crate::report_log::LogCall;
 
+/// The limit on this node's running requests. Those of [`Priority::Bulk`] get at most half of it,
+/// so a replay that hangs delays no write.
+const MAX_RUNNING_COUNT: usize = 64;
+const MAX_BULK_COUNT: usize = MAX_RUNNING_COUNT / 2;
+const MIN_BACKOFF_MS: u64 = 50;
+const MAX_BACKOFF_MS: u64 = 1000;
+/// See [`StoreContinuation::get_retry_duration_ms`].
+const BOUNDED_RETRY_DURATION_MS: u64 = 5000;
+
 /// What the driver answers to a [`StoreCall`].
 pub type StoreResult = Result<StoreResponse, StoreError>;
+
+type CreateRequest = Box<dyn FnOnce() -> StoreRequest + Send>;
 
 /// A request that the driver executes, in any order with others. It must answer each with one
 /// [`crate::Event::StoreResult`], after a timeout with an error.
@@ -17,10 +39,10 @@ pub struct StoreCall {
     /// The ID of the result.
     pub call_id: u64,
     /// Returns the request. It may encrypt megabytes, so call it outside the node's thread.
-    pub create_request: Box<dyn FnOnce() -> StoreRequest + Send>,
+    pub create_request: CreateRequest,
 }
 
-/// The component that gets a [`StoreResult`], and what it needs to continue.
+/// The component that gets the response, and what it needs to continue.
 pub(crate) enum StoreContinuation {
     /// The scan of the start with this ID, which shows whether the node's disk is old.
     DiskCheck {
@@ -36,35 +58,256 @@ pub(crate) enum StoreContinuation {
     },
     Log(LogCall),
     OwnerCheck,
+    Probe,
     Rebuild(RebuildCall),
+}
+
+/// The order in which waiting requests start.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Priority {
+    /// An acknowledgement waits for it.
+    Live,
+    Control,
+    Bulk,
 }
 
 impl StoreContinuation {
     /// Returns whether the component reads the last snapshot first, and so finds a foreign log itself.
-    pub fn checks_owner(&self) -> bool {
+    fn checks_owner(&self) -> bool {
         matches!(
             self,
             Self::Facts(_) | Self::Recovery { .. } | Self::OwnerCheck
         )
     }
+
+    fn get_priority(&self) -> Priority {
+        match self {
+            Self::Log(_) => Priority::Live,
+            Self::Download { .. } | Self::Rebuild(RebuildCall::Read { .. }) => Priority::Bulk,
+            _ => Priority::Control,
+        }
+    }
+
+    /// Returns how long the request may fail until the component gets the error. With `None` it
+    /// never gets one. An operator waits for a recovery, and a download has other sources.
+    fn get_retry_duration_ms(&self) -> Option<u64> {
+        match self {
+            Self::Log(_) => Some(0),
+            Self::Recovery { .. } | Self::Download { .. } => Some(BOUNDED_RETRY_DURATION_MS),
+            Self::Probe => Some(0),
+            _ => None,
+        }
+    }
 }
 
-#[derive(Default)]
+/// Why a request has not succeeded yet.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct StoreFailure {
+    /// The time of the first failure.
+    pub since_ms: u64,
+    /// The last error, with the key or the prefix of the request.
+    pub message: String,
+}
+
+impl StoreFailure {
+    /// Sets the message of `failure`, and keeps its `since_ms` if it has one.
+    pub fn record_error(failure: &mut Option<Self>, message: String, now_ms: u64) {
+        let since_ms = failure.as_ref().map_or(now_ms, |own| own.since_ms);
+        *failure = Some(Self { since_ms, message });
+    }
+}
+
 pub(crate) struct StoreCallTable {
     pub owner_check: OwnerCheck,
+    pub access: StoreAccess,
+    /// The attempts that have failed since the start of the process.
+    pub error_count: u64,
     next_id: u64,
-    continuations: BTreeMap<u64, StoreContinuation>,
+    calls: BTreeMap<u64, PendingCall>,
+    /// The attempts that the driver has yet to answer. They include those of cancelled calls.
+    running: BTreeMap<u64, Priority>,
+    /// Halved by a failure and raised by a success, so that a replay adapts to a throttled store.
+    bulk_limit: usize,
+}
+
+struct PendingCall {
+    continuation: StoreContinuation,
+    /// The first attempt evaluates it.
+    request: Arc<LazyLock<StoreRequest, CreateRequest>>,
+    /// The next attempt starts no earlier.
+    due_ms: u64,
+    /// True if the next or the running attempt is the listing that follows a 404.
+    is_confirming_absence: bool,
+    failure: Option<StoreFailure>,
+    failure_count: u32,
+}
+
+impl Default for StoreCallTable {
+    fn default() -> Self {
+        Self {
+            owner_check: OwnerCheck::default(),
+            access: StoreAccess::default(),
+            error_count: 0,
+            next_id: 0,
+            calls: BTreeMap::new(),
+            running: BTreeMap::new(),
+            bulk_limit: MAX_BULK_COUNT,
+        }
+    }
 }
 
 impl StoreCallTable {
-    /// Returns the ID that the result must have.
-    pub fn insert_call(&mut self, continuation: StoreContinuation) -> u64 {
+    /// Call [`Self::start_due_calls`] afterwards.
+    pub fn insert_call(&mut self, create_request: CreateRequest, continuation: StoreContinuation) {
         self.next_id += 1;
-        self.continuations.insert(self.next_id, continuation);
-        self.next_id
+        let call = PendingCall {
+            continuation,
+            request: Arc::new(LazyLock::new(create_request)),
+            due_ms: 0,
+            is_confirming_absence: false,
+            failure: None,
+            failure_count: 0,
+        };
+        self.calls.insert(self.next_id, call);
     }
 
-    pub fn take_call(&mut self, call_id: u64) -> StoreContinuation {
-        (self.continuations.remove(&call_id)).expect("the driver answers each call once")
+    /// Forgets the matching calls, which then get no response. A running write may still take effect.
+    pub fn cancel_calls(&mut self, is_cancelled: impl Fn(&StoreContinuation) -> bool) {
+        (self.calls).retain(|_, call| !is_cancelled(&call.continuation));
     }
+
+    /// Returns whether a matching call awaits its response.
+    pub fn has_calls(&self, is_match: impl Fn(&StoreContinuation) -> bool) -> bool {
+        self.calls.values().any(|call| is_match(&call.continuation))
+    }
+
+    /// Returns the oldest failure among the matching calls.
+    pub fn find_failure(
+        &self,
+        is_match: impl Fn(&StoreContinuation) -> bool,
+    ) -> Option<&StoreFailure> {
+        let calls = (self.calls.values()).filter(|call| is_match(&call.continuation));
+        (calls.filter_map(|call| self.get_failure(call))).min_by_key(|failure| failure.since_ms)
+    }
+
+    /// Appends the attempts that are due and within the limits to `actions`.
+    pub fn start_due_calls(&mut self, now_ms: u64, actions: &mut VecDeque<Action>) {
+        if self.calls.values().any(|call| self.is_held(call))
+            && let Some(request) = self.owner_check.poll_request(now_ms)
+        {
+            self.insert_call(Box::new(move || request), StoreContinuation::OwnerCheck);
+        }
+        let due_calls = self.calls.iter().filter(|&(call_id, call)| {
+            !self.running.contains_key(call_id) && now_ms >= call.due_ms && !self.is_held(call)
+        });
+        let mut due_calls =
+            Vec::from_iter(due_calls.map(|(&id, call)| (call.continuation.get_priority(), id)));
+        due_calls.sort_unstable();
+        for (priority, call_id) in due_calls {
+            let bulk_calls = self.running.values().filter(|&&own| own == Priority::Bulk);
+            if self.running.len() >= MAX_RUNNING_COUNT
+                || priority == Priority::Bulk && bulk_calls.count() >= self.bulk_limit
+            {
+                break;
+            }
+            self.running.insert(call_id, priority);
+            actions.push_back(Action::CallStore(StoreCall {
+                call_id,
+                create_request: self.calls[&call_id].create_attempt(),
+            }));
+        }
+    }
+
+    /// Takes the result of an attempt. Returns the response of its call, if that is now proven.
+    pub fn finish_attempt(
+        &mut self,
+        call_id: u64,
+        result: StoreResult,
+        now_ms: u64,
+    ) -> Option<(StoreContinuation, StoreResponse)> {
+        let priority = (self.running.remove(&call_id)).expect("the driver answers each call once");
+        let call = self.calls.get_mut(&call_id)?;
+        let result = match (std::mem::take(&mut call.is_confirming_absence), result) {
+            (false, Ok(StoreResponse::NotFound)) => {
+                call.is_confirming_absence = true;
+                return None;
+            }
+            (true, Ok(StoreResponse::Entries(entries))) if entries.is_empty() => {
+                Ok(StoreResponse::Object(None))
+            }
+            (true, Ok(_)) => Err(StoreError(
+                "it answers 404 for an object that it lists".into(),
+            )),
+            (_, result) => result,
+        };
+        let is_write = matches!(**call.request, StoreRequest::Create { .. });
+        match result {
+            Ok(response) => {
+                if priority == Priority::Bulk {
+                    self.bulk_limit = MAX_BULK_COUNT.min(self.bulk_limit + 1);
+                }
+                if is_write {
+                    self.access.record_write_success();
+                }
+                let call = self.calls.remove(&call_id)?;
+                Some((call.continuation, response))
+            }
+            Err(error) => {
+                // A request that keeps failing says nothing new about the store's capacity.
+                if priority == Priority::Bulk && call.failure_count == 0 {
+                    self.bulk_limit = self.bulk_limit.div_ceil(2);
+                }
+                let message = format!("{}: {error}", call.request.describe_operation());
+                self.access.record_failure(is_write, &message, now_ms);
+                self.error_count += 1;
+                call.due_ms = now_ms + compute_backoff_ms(call_id, call.failure_count);
+                call.failure_count += 1;
+                StoreFailure::record_error(&mut call.failure, message, now_ms);
+                None
+            }
+        }
+    }
+
+    /// Removes a call that has failed for its [`StoreContinuation::get_retry_duration_ms`].
+    pub fn take_expired_call(&mut self, now_ms: u64) -> Option<(StoreContinuation, String)> {
+        let (call_id, message) = self.calls.iter().find_map(|(&call_id, call)| {
+            let duration_ms = call.continuation.get_retry_duration_ms()?;
+            let failure = self.get_failure(call)?;
+            (now_ms >= failure.since_ms + duration_ms && !self.running.contains_key(&call_id))
+                .then(|| (call_id, failure.message.clone()))
+        })?;
+        Some((self.calls.remove(&call_id)?.continuation, message))
+    }
+
+    /// Returns whether `call` waits for the proof that the log is this cluster's.
+    fn is_held(&self, call: &PendingCall) -> bool {
+        !self.owner_check.has_passed() && !call.continuation.checks_owner()
+    }
+
+    fn get_failure<'a>(&'a self, call: &'a PendingCall) -> Option<&'a StoreFailure> {
+        if !self.is_held(call) {
+            return call.failure.as_ref();
+        }
+        (self.find_failure(|other| matches!(other, StoreContinuation::OwnerCheck)))
+            .or(self.owner_check.get_failure())
+    }
+}
+
+impl PendingCall {
+    fn create_attempt(&self) -> CreateRequest {
+        let (request, is_confirming_absence) = (self.request.clone(), self.is_confirming_absence);
+        Box::new(move || match &**request {
+            StoreRequest::Read { key } if is_confirming_absence => {
+                StoreRequest::Find { key: key.clone() }
+            }
+            request => request.clone(),
+        })
+    }
+}
+
+/// Doubles with each failure. `call_id` spreads the calls that have failed together over the upper
+/// half of that range.
+fn compute_backoff_ms(call_id: u64, failure_count: u32) -> u64 {
+    let max_ms = MAX_BACKOFF_MS.min(MIN_BACKOFF_MS << failure_count.min(16));
+    max_ms - max_ms * (call_id % 8) / 16
 }

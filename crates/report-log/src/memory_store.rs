@@ -6,6 +6,7 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 
+use crate::keys::is_epoch_object_key;
 use crate::store::{ObjectEntry, StoreRequest, StoreResponse};
 
 /// Executes each request at once, and never fails.
@@ -20,11 +21,17 @@ impl MemoryStore {
     pub fn execute_request(&mut self, request: StoreRequest) -> StoreResponse {
         match request {
             StoreRequest::Create { key, content } => match self.objects.entry(key) {
+                Entry::Occupied(entry) if *entry.get() == content => {}
                 Entry::Occupied(_) => return StoreResponse::AlreadyExists,
                 Entry::Vacant(entry) => _ = entry.insert(content),
             },
             StoreRequest::Read { key } => {
                 return StoreResponse::Object(self.objects.get(&key).cloned());
+            }
+            StoreRequest::Find { key } => {
+                let size_bytes = self.objects.get(&key).map(|content| content.len() as u64);
+                let entry = size_bytes.map(|size_bytes| ObjectEntry { key, size_bytes });
+                return StoreResponse::Entries(Vec::from_iter(entry));
             }
             StoreRequest::List {
                 prefix,
@@ -50,7 +57,8 @@ impl MemoryStore {
             StoreRequest::Erase { key } => _ = self.objects.remove(&key),
             StoreRequest::DeleteAll { prefix } => {
                 let prefix = format!("{prefix}/");
-                self.objects.retain(|key, _| !key.starts_with(&prefix));
+                (self.objects)
+                    .retain(|key, _| !(key.starts_with(&prefix) && is_epoch_object_key(key)));
             }
         }
         StoreResponse::Done

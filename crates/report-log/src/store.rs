@@ -2,6 +2,9 @@
 
 use bytes::Bytes;
 
+/// An empty object, whose creation shows whether a node can write.
+pub const CREATE_CHECK_KEY: &str = "create-check";
+
 /// A directory or a bucket.
 #[async_trait::async_trait]
 pub trait Store: Send + Sync + 'static {
@@ -12,15 +15,21 @@ pub trait Store: Send + Sync + 'static {
 /// One operation. Keys are relative to the log's root, with `/` as the separator.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum StoreRequest {
-    /// Writes an object unless its key exists. Answers `Done` or `AlreadyExists`.
+    /// Writes an object unless its key exists. Answers `Done` if the key then has this content, so
+    /// that the request can be repeated, and otherwise `AlreadyExists`.
     Create {
         /// The key of the object.
         key: String,
         /// Its content.
         content: Bytes,
     },
-    /// Reads a whole object. Answers `Object`.
+    /// Reads a whole object. Answers `Object` or `NotFound`.
     Read {
+        /// The key of the object.
+        key: String,
+    },
+    /// Lists the one object with this key, which proves whether it exists. Answers `Entries`.
+    Find {
         /// The key of the object.
         key: String,
     },
@@ -43,12 +52,26 @@ pub enum StoreRequest {
         /// The key of the object.
         key: String,
     },
-    /// Deletes everything below a prefix, the remains of interrupted writes included. It has no
-    /// timeout while it makes progress. Answers `Done`.
+    /// Deletes the objects below a prefix that [`crate::is_epoch_object_key`] accepts, the remains
+    /// of interrupted writes included. It has no timeout while it makes progress. Answers `Done`.
     DeleteAll {
         /// A directory, without a trailing separator.
         prefix: String,
     },
+}
+
+impl StoreRequest {
+    /// Returns the operation with its key or prefix, for an error message.
+    pub fn describe_operation(&self) -> String {
+        match self {
+            Self::Create { key, .. } => format!("writing {key}"),
+            Self::Read { key } | Self::Find { key } => format!("reading {key}"),
+            Self::List { prefix, .. } => format!("listing {prefix}/"),
+            Self::Delete { keys } => format!("deleting {}", keys.first().map_or("", |key| key)),
+            Self::Erase { key } => format!("deleting {key}"),
+            Self::DeleteAll { prefix } => format!("deleting {prefix}/"),
+        }
+    }
 }
 
 /// The answer to a [`StoreRequest`].
@@ -56,10 +79,13 @@ pub enum StoreRequest {
 pub enum StoreResponse {
     /// The object was created, deleted or erased.
     Done,
-    /// The key existed, and its object is unchanged.
+    /// The key existed with other content, which is unchanged.
     AlreadyExists,
-    /// The content, or `None` if the key does not exist.
+    /// The content, or `None` if it is proven that the key does not exist.
     Object(Option<Bytes>),
+    /// A read was answered with status 404. That proves nothing, because a proxy without its
+    /// backend answers the same. [`StoreRequest::Find`] decides.
+    NotFound,
     /// One page of a listing.
     Entries(Vec<ObjectEntry>),
 }

@@ -88,6 +88,12 @@ pub fn format_close_marker_key(epoch: Epoch) -> String {
     format!("closes/{:010}", epoch.number())
 }
 
+/// Returns whether `key` is that of a generation or of a close. Both objects are empty.
+#[cfg(feature = "backends")]
+pub(crate) fn is_marker_key(key: &str) -> bool {
+    key.starts_with("generations/") || key.starts_with("closes/")
+}
+
 /// The commits of a stream's objects, as its writer knew them. It is cumulative, so a check needs
 /// only that of the last object.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

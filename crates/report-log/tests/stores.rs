@@ -20,6 +20,15 @@ const KEYS: [&str; 7] = [
     "f",
 ];
 
+/// The deletion of epoch 1 removes only the first two.
+const EPOCH_KEYS: [&str; 5] = [
+    "epochs/1/keys/0123456789abcdef-0123456789abcdef",
+    "epochs/1/log/0123456789abcdef/0000000000000/000",
+    "epochs/1/log/notes",
+    "epochs/1/manifest.json",
+    "epochs/10/log/0123456789abcdef/0000000000000/000",
+];
+
 fn create_object(key: &str, content: &str) -> StoreRequest {
     StoreRequest::Create {
         key: key.into(),
@@ -28,8 +37,13 @@ fn create_object(key: &str, content: &str) -> StoreRequest {
 }
 
 fn list_reads() -> Vec<StoreRequest> {
-    let mut requests = Vec::from(KEYS.map(|key| StoreRequest::Read { key: key.into() }));
-    for prefix in ["e", "e/1", "absent"] {
+    let mut requests = Vec::new();
+    let markers = ["closes/0000000001", "closes/0000000002", "closes/000000000"];
+    for key in KEYS.into_iter().chain(EPOCH_KEYS).chain(markers) {
+        requests.push(StoreRequest::Read { key: key.into() });
+        requests.push(StoreRequest::Find { key: key.into() });
+    }
+    for prefix in ["e", "e/1", "epochs", "absent"] {
         for start_after in KEYS.map(Some).into_iter().chain([None, Some("e/1/a/15")]) {
             requests.extend([2, 100].map(|max_count| StoreRequest::List {
                 prefix: prefix.into(),
@@ -52,7 +66,12 @@ fn list_reads() -> Vec<StoreRequest> {
 
 async fn compare_with_memory_store(store: &dyn Store) {
     let mut requests = Vec::from(KEYS.map(|key| create_object(key, key)));
-    requests.push(create_object("e/1/b", "other content"));
+    requests.extend([
+        create_object("e/1/b", "other content"),
+        create_object("e/1/b", "e/1/b"),
+        create_object("closes/0000000001", ""),
+    ]);
+    requests.extend(EPOCH_KEYS.map(|key| create_object(key, key)));
     for deletion in [
         StoreRequest::Delete {
             keys: vec!["e/1/a/2".into(), "e/1/absent".into()],
@@ -64,7 +83,7 @@ async fn compare_with_memory_store(store: &dyn Store) {
             key: "absent/b".into(),
         },
         StoreRequest::DeleteAll {
-            prefix: "e/1".into(),
+            prefix: "epochs/1".into(),
         },
         StoreRequest::DeleteAll {
             prefix: "absent".into(),
@@ -73,15 +92,19 @@ async fn compare_with_memory_store(store: &dyn Store) {
         requests.extend(list_reads());
         requests.push(deletion);
     }
+    requests.extend(list_reads());
     let mut model = MemoryStore::default();
     for request in requests {
         let expected = Ok(model.execute_request(request.clone()));
-        assert_eq!(
-            store.execute_request(request.clone()).await,
-            expected,
-            "{request:?}"
-        );
+        // The `Find` of the same key proves it.
+        let result = match store.execute_request(request.clone()).await {
+            Ok(StoreResponse::NotFound) => Ok(StoreResponse::Object(None)),
+            result => result,
+        };
+        assert_eq!(result, expected, "{request:?}");
     }
+    let remaining_keys = EPOCH_KEYS.map(|key| model.objects.contains_key(key));
+    assert_eq!(remaining_keys, [false, false, true, true, true]);
     let writes =
         (0..8).map(|index| store.execute_request(create_object("race", &index.to_string())));
     let results = join_all(writes).await;

@@ -1,6 +1,7 @@
 //! The connection to an S3-compatible store, for the archive and the report log.
 
 mod connector;
+mod listing;
 #[cfg(feature = "testing")]
 pub mod testing;
 
@@ -10,12 +11,13 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use asterism_credentials::decode_text;
 use object_store::aws::{AmazonS3Builder, AwsAuthorizer, AwsCredential};
-use object_store::client::{HttpConnector, HttpResponse};
+use object_store::client::{HttpClient, HttpConnector, HttpResponse};
 use object_store::path::{Path, PathPart};
 use object_store::{ClientOptions, RetryConfig};
 use serde::{Deserialize, Serialize};
 
 use self::connector::S3Connector;
+pub use self::listing::{BucketLister, ListedObject, ListingPage};
 
 /// The region of a configuration that names none.
 pub const DEFAULT_REGION: &str = "us-east-1";
@@ -59,6 +61,7 @@ struct Credentials {
 }
 
 /// A valid [`S3Config`] with its credentials.
+#[derive(PartialEq)]
 pub struct S3Connection {
     config: S3Config,
     credential: AwsCredential,
@@ -85,6 +88,16 @@ impl S3Connection {
                  secret_access_key and optionally session_token"
             )
         })?;
+        let fields = [
+            ("access_key_id", Some(&credentials.access_key_id)),
+            ("session_token", credentials.session_token.as_ref()),
+        ];
+        for (name, value) in fields {
+            ensure!(
+                value.is_none_or(|value| http::HeaderValue::from_str(value).is_ok()),
+                "{name} in {path} has a control character, such as a line break, expected none"
+            );
+        }
         Ok(Self {
             config: config.clone(),
             credential: AwsCredential {
@@ -135,19 +148,31 @@ impl S3Connection {
         if status == http::StatusCode::NOT_IMPLEMENTED {
             return Ok(false);
         }
+        let body = response.into_body().bytes().await?;
+        let body = String::from_utf8_lossy(&body);
         ensure!(
             status.is_success(),
-            "the request for the versioning of bucket {} has status {status}, expected an existing \
-             bucket in region {} and credentials with the permission s3:GetBucketVersioning",
+            "the request for the versioning of bucket {} has status {status}{}, expected an \
+             existing bucket in region {} and credentials with the permission s3:GetBucketVersioning",
             self.config.bucket,
+            format_error_code(&body),
             self.config.region
         );
-        let body = response.into_body().bytes().await?;
-        Ok(String::from_utf8_lossy(&body).contains("<Status>Enabled</Status>"))
+        Ok(body.contains("<Status>Enabled</Status>"))
     }
 
     async fn send_bucket_request(
         &self,
+        method: http::Method,
+        suffix: &str,
+        body: &str,
+    ) -> Result<HttpResponse> {
+        (self.send_request(&self.create_http_client()?, method, suffix, body)).await
+    }
+
+    async fn send_request(
+        &self,
+        client: &HttpClient,
         method: http::Method,
         suffix: &str,
         body: &str,
@@ -164,11 +189,20 @@ impl S3Connection {
             .uri(&url)
             .body(body.to_owned().into())?;
         AwsAuthorizer::new(&self.credential, "s3", region).try_authorize(&mut request, None)?;
-        let client = S3Connector.connect(&self.create_client_options())?;
         (client.execute(request).await).with_context(|| format!("{method} {url} failed"))
+    }
+
+    fn create_http_client(&self) -> Result<HttpClient> {
+        Ok(S3Connector.connect(&self.create_client_options())?)
     }
 
     fn create_client_options(&self) -> ClientOptions {
         ClientOptions::new().with_allow_http(self.config.endpoint.starts_with("http://"))
     }
+}
+
+/// Returns ` (CODE)` if `body` is an error of S3, such as `RequestTimeTooSkewed`.
+fn format_error_code(body: &str) -> String {
+    let code = (body.split_once("<Code>")).and_then(|(_, rest)| rest.split_once("</Code>"));
+    code.map_or(String::new(), |(code, _)| format!(" ({code:.64})"))
 }

@@ -29,13 +29,14 @@ use crate::metadata::{
 use crate::metadata_sync::MetadataSync;
 use crate::peers::PeerTable;
 use crate::replica::{Replica, ReplicaSet};
-use crate::store_calls::{StoreContinuation, StoreResult};
+use crate::store_calls::StoreContinuation;
 
 /// After this time without a response, the leader continues without the store.
 const OUTAGE_TIMEOUT_MS: u64 = 3000;
 /// How often the leader looks for a snapshot of another history.
 const LOAD_INTERVAL_MS: u64 = 5000;
 /// A writer that has loaded within [`LOAD_INTERVAL_MS`] must not find its next number free again.
+/// So a snapshot whose write has failed for that long is planned again, after a load.
 const RETAINED_SNAPSHOT_COUNT: u64 = 256;
 /// How often the streams' lengths are logged. They show a recovery that the store has lost objects.
 const LENGTH_INTERVAL_MS: u64 = 30_000;
@@ -101,11 +102,22 @@ impl FactLogger {
         let replica = replica.filter(|replica| context.has_report_log && replica.is_leader());
         let term = replica.as_ref().map(|replica| replica.term());
         if self.term != term {
+            (context.store_calls).cancel_calls(|own| matches!(own, StoreContinuation::Facts(_)));
             // Their callers repeat the queued commands after a timeout.
             *self = Self {
                 term,
                 ..Self::default()
             };
+        }
+        for lane in [
+            &mut self.lane,
+            &mut self.uploader.lane,
+            &mut self.cleaner.lane,
+        ] {
+            lane.observe_store(context);
+        }
+        if matches!(self.operation, Some(Operation::CreateSnapshot(..))) {
+            self.lane.cancel_if_failing(context, LOAD_INTERVAL_MS);
         }
         let Some(replica) = replica.filter(|replica| replica.is_fully_applied()) else {
             return;
@@ -233,7 +245,8 @@ impl FactLogger {
                 format!("The nodes' metadata is old, so they serve nothing: {error}"),
             ),
             None => {
-                let error = self.lane.get_error().or(self.cleaner.lane.get_error())?;
+                let lanes = [&self.lane, &self.uploader.lane, &self.cleaner.lane];
+                let error = lanes.into_iter().find_map(Lane::get_error)?;
                 let message = format!("The metadata is not logged, and no epoch closes: {error}");
                 Cause::new(CauseCode::FactsNotLogged, message)
             }
@@ -250,34 +263,38 @@ impl FactLogger {
         context: &mut Context,
         replicas: &mut ReplicaSet,
         id: u64,
-        response: StoreResult,
+        response: StoreResponse,
     ) {
         let replica = replicas.get_mut(&RaftGroupId::Metadata);
         let Some(replica) = replica.filter(|replica| Some(replica.term()) == self.term) else {
             return;
         };
         if self.uploader.lane.is_running(id) {
-            (self.logged_results)
-                .extend(self.uploader.handle_store_response(context, id, response));
+            (self.logged_results).extend(self.uploader.handle_store_response(context, id));
         } else if self.cleaner.lane.is_running(id) {
-            match self.cleaner.handle_response(context, id, response) {
+            let logged = self.logged.as_ref().and_then(|own| own.snapshot.as_ref());
+            let is_deletable = |epoch| {
+                self.halt.is_none()
+                    && (replica.metadata.as_ref()).is_some_and(|own| own.is_log_deleted(epoch))
+                    && logged.is_some_and(|own| {
+                        own.metadata.is_closed(epoch) && own.metadata.get_key(epoch).is_none()
+                    })
+            };
+            match (self.cleaner).handle_response(context, id, response, is_deletable) {
                 Some(Deletion::Reports(epoch)) => {
                     propose_change(replica, FactChange::ConfirmDeletion(epoch))
                 }
                 Some(Deletion::Results(epoch)) => {
                     self.logged_results.retain(|result| result.epoch != epoch)
                 }
-                Some(Deletion::Keys(_)) | None => {}
+                Some(Deletion::Keys(_) | Deletion::Sweep) | None => {}
             }
         } else if self.lane.is_running(id) {
             let operation = self
                 .operation
                 .take()
                 .expect("a running lane has an operation");
-            let result = (response.map_err(|error| error.to_string())).and_then(|response| {
-                self.continue_operation(context, replica, operation, response)
-            });
-            match result {
+            match self.continue_operation(context, replica, operation, response) {
                 Ok(Some(request)) => context.call_store(request, StoreContinuation::Facts(id)),
                 result => self
                     .lane
@@ -595,7 +612,8 @@ impl FactLogger {
         let deletion = (closed_epochs
             .find(|&epoch| logged.get_key(epoch).is_none())
             .map(Deletion::Keys))
-        .or_else(|| result_epochs.find(is_expired).map(Deletion::Results));
+        .or_else(|| result_epochs.find(is_expired).map(Deletion::Results))
+        .or((self.cleaner.is_sweep_due(context.now_ms())).then_some(Deletion::Sweep));
         if let Some(deletion) = deletion.filter(|_| self.cleaner.lane.is_ready(context.now_ms())) {
             self.cleaner.start_deletion(context, deletion);
         }

@@ -13,4 +13,4 @@ mod result_uploader;
 
 pub(crate) use loader::{FactLoader, LoggedFacts};
 pub(crate) use logger::FactLogger;
-pub(crate) use owner_check::{OwnerCheck, OwnerStep};
+pub(crate) use owner_check::OwnerCheck;

@@ -9,7 +9,7 @@ use crate::calls::Continuation;
 use crate::context::Context;
 use crate::message::{Request, Response};
 use crate::metadata::ResultId;
-use crate::store_calls::{StoreContinuation, StoreResult};
+use crate::store_calls::StoreContinuation;
 
 #[derive(Default)]
 pub(super) struct ResultUploader {
@@ -68,22 +68,15 @@ impl ResultUploader {
     }
 
     /// Returns the file once the log has its last part.
-    pub fn handle_store_response(
-        &mut self,
-        context: &mut Context,
-        id: u64,
-        response: StoreResult,
-    ) -> Option<ResultId> {
+    pub fn handle_store_response(&mut self, context: &mut Context, id: u64) -> Option<ResultId> {
         let mut upload = self.upload.take()?;
         upload.offset += RESULT_PART_BYTES;
-        if response.is_ok() && upload.offset < upload.size_bytes {
+        if upload.offset < upload.size_bytes {
             self.upload.insert(upload).continue_part(context, id);
             return None;
         }
-        let result = response.map(drop).map_err(|error| error.to_string());
-        let uploaded = result.is_ok().then_some(upload.result);
-        self.lane.finish_operation(result, context.now_ms());
-        uploaded
+        self.lane.finish_operation(Ok(()), context.now_ms());
+        Some(upload.result)
     }
 }
 

@@ -20,7 +20,7 @@ use crate::layout;
 use crate::message::{Request, Response, TransferOffer};
 use crate::metadata::ResultId;
 use crate::replica::{Replica, ReplicaSet, SnapshotState};
-use crate::store_calls::{StoreContinuation, StoreResult};
+use crate::store_calls::StoreContinuation;
 use crate::tuning::{MIB, TICK_INTERVAL_MS};
 use asterism_report_log::{StoreRequest, StoreResponse};
 
@@ -223,16 +223,17 @@ impl Downloader {
         }
     }
 
-    /// Converts a part of a result file into the response that a peer would send.
+    /// Converts a part of a result file into the response that a peer would send. `response` is
+    /// `None` if the read keeps failing.
     pub fn handle_store_response(
         &mut self,
         context: &mut Context,
         targets: &mut DownloadTargets,
         download_id: u64,
-        result: StoreResult,
+        response: Option<StoreResponse>,
     ) {
-        let part = match result {
-            Ok(StoreResponse::Object(Some(object))) => decode_result_part(&object),
+        let part = match response {
+            Some(StoreResponse::Object(Some(object))) => decode_result_part(&object),
             _ => None,
         };
         let response = match part {

@@ -380,6 +380,7 @@ impl Node {
         }
         (self.replayer).handle_tick(&mut self.context, borrow_rebuild_inputs!(self));
         self.tick_files();
+        self.tick_store_calls();
     }
 
     fn tick_control(&mut self) {

@@ -1,76 +1,121 @@
-//! Routes each result of the report log's store to the component that has requested it.
+//! Routes each response of the report log's store to the component that has requested it.
+
+use asterism_report_log::{StoreError, StoreResponse};
 
 use super::Node;
-use crate::event::Action;
-use crate::facts::OwnerStep;
+use crate::facts::objects::Snapshot;
 use crate::rebuild::RebuildCall;
 use crate::store_calls::{StoreContinuation, StoreResult};
 
 impl Node {
     pub(super) fn handle_store_result(&mut self, call_id: u64, result: StoreResult) {
-        let continuation = self.context.store_calls.take_call(call_id);
-        if result.is_ok() && !matches!(continuation, StoreContinuation::OwnerCheck) {
-            self.replayer.record_store_success(self.context.now_ms());
+        let now_ms = self.context.now_ms();
+        let finished = (self.context.store_calls).finish_attempt(call_id, result, now_ms);
+        if let Some((continuation, response)) = finished {
+            if !matches!(continuation, StoreContinuation::OwnerCheck) {
+                self.replayer.record_store_success(now_ms);
+            }
+            self.route_store_response(continuation, response);
         }
+        self.poll_store_calls();
+    }
+
+    pub(super) fn tick_store_calls(&mut self) {
+        let context = &mut self.context;
+        // The check of the owner needs the ID of the cluster.
+        if context.has_report_log
+            && (self.sync.metadata().is_some() || self.state.metadata_copy.metadata().is_some())
+            && let Some(request) = (context.store_calls.access).poll_probe(context.now.monotonic_ms)
+        {
+            context.call_store(request, StoreContinuation::Probe);
+        }
+        self.poll_store_calls();
+    }
+
+    fn poll_store_calls(&mut self) {
+        let now_ms = self.context.now_ms();
+        while let Some((continuation, error)) = self.context.store_calls.take_expired_call(now_ms) {
+            self.route_store_error(continuation, error);
+        }
+        let context = &mut self.context;
+        (context.store_calls).start_due_calls(now_ms, &mut context.actions);
+    }
+
+    fn route_store_response(&mut self, continuation: StoreContinuation, response: StoreResponse) {
+        let now_ms = self.context.now_ms();
         match continuation {
-            StoreContinuation::OwnerCheck => self.continue_owner_check(result),
+            StoreContinuation::OwnerCheck => self.continue_owner_check(response),
+            StoreContinuation::Probe => {
+                (self.context.store_calls.access).finish_probe(Ok(()), now_ms);
+            }
             StoreContinuation::DiskCheck { boot_id } => {
-                (self.rollback).handle_store_result(
-                    super::borrow_rollback_scope!(self),
-                    boot_id,
-                    result,
-                );
+                let scope = super::borrow_rollback_scope!(self);
+                (self.rollback).handle_store_response(scope, boot_id, response);
             }
             StoreContinuation::Facts(id) => {
                 let (context, replicas) = (&mut self.context, &mut self.replicas);
                 self.facts
-                    .handle_store_response(context, replicas, id, result);
+                    .handle_store_response(context, replicas, id, response);
                 self.facts
                     .poll_steps(context, &self.sync, &self.peers, replicas);
             }
-            StoreContinuation::Recovery { run_id } => {
-                let addresses = &mut self.state.current.addresses;
-                (self.recovery).handle_store_response(&mut self.context, addresses, run_id, result);
-            }
+            StoreContinuation::Recovery { run_id } => self.continue_recovery(run_id, Ok(response)),
             StoreContinuation::Download { download_id } => {
-                let targets = super::borrow_download_targets!(self);
-                (self.downloader).handle_store_response(
-                    &mut self.context,
-                    targets,
-                    download_id,
-                    result,
-                );
+                self.continue_download(download_id, Some(response));
             }
             StoreContinuation::Rebuild(call) => {
                 if let RebuildCall::Secrets(id) = call {
                     self.log_writer.record_stream(id);
                 }
                 let inputs = super::borrow_rebuild_inputs!(self);
-                (self.replayer).handle_store_result(&mut self.context, inputs, call, result)
+                (self.replayer).handle_store_response(&mut self.context, inputs, call, response)
             }
             StoreContinuation::Log(call) => {
-                (self.log_writer).handle_store_result(&mut self.context, call, result)
+                (self.log_writer).handle_store_result(&mut self.context, call, Ok(response))
             }
         }
     }
 
-    fn continue_owner_check(&mut self, result: StoreResult) {
+    /// Only a call with a limit on its retries gets an error.
+    fn route_store_error(&mut self, continuation: StoreContinuation, error: String) {
+        match continuation {
+            StoreContinuation::Probe => {
+                let now_ms = self.context.now_ms();
+                (self.context.store_calls.access).finish_probe(Err(error), now_ms);
+            }
+            StoreContinuation::Recovery { run_id } => self.continue_recovery(run_id, Err(error)),
+            StoreContinuation::Download { download_id } => {
+                self.continue_download(download_id, None);
+            }
+            StoreContinuation::Log(call) => {
+                let result = Err(StoreError(error));
+                (self.log_writer).handle_store_result(&mut self.context, call, result)
+            }
+            _ => unreachable!("the call is repeated until it succeeds"),
+        }
+    }
+
+    fn continue_recovery(&mut self, run_id: u64, result: Result<StoreResponse, String>) {
+        let addresses = &mut self.state.current.addresses;
+        (self.recovery).handle_store_response(&mut self.context, addresses, run_id, result);
+    }
+
+    fn continue_download(&mut self, download_id: u64, response: Option<StoreResponse>) {
+        let targets = super::borrow_download_targets!(self);
+        (self.downloader).handle_store_response(&mut self.context, targets, download_id, response);
+    }
+
+    fn continue_owner_check(&mut self, response: StoreResponse) {
         let metadata = self.sync.metadata().or(self.state.metadata_copy.metadata());
         let cluster_id = metadata.map(|metadata| metadata.facts.cluster_id);
         let (key, context) = (self.context.config.recovery_public_key, &mut self.context);
-        let check = &mut context.store_calls.owner_check;
-        match check.handle_result(result, |snapshot| snapshot.is_foreign(cluster_id, key)) {
-            OwnerStep::Continue(request) => {
-                context.call_store(request, StoreContinuation::OwnerCheck)
-            }
-            OwnerStep::Release(calls) => context
-                .actions
-                .extend(calls.into_iter().map(Action::CallStore)),
-            OwnerStep::Fail(calls, error) => {
-                for call in calls {
-                    self.handle_store_result(call.call_id, Err(error.clone()));
-                }
-            }
+        let (check, now_ms) = (
+            &mut context.store_calls.owner_check,
+            context.now.monotonic_ms,
+        );
+        let is_foreign = |snapshot: &Snapshot| snapshot.is_foreign(cluster_id, key);
+        if let Some(request) = check.handle_response(response, now_ms, is_foreign) {
+            context.call_store(request, StoreContinuation::OwnerCheck);
         }
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use asterism_cluster_api::{EpochState, NodeId, Unavailable};
 use asterism_protocol::Epoch;
-use asterism_report_log::LogScanner;
+use asterism_report_log::{LogScanner, StoreResponse};
 use asterism_shard::{DeltaProgress, ShardId, ShardQuery, ShardResponse};
 
 use super::barrier::Barrier;
@@ -16,7 +16,7 @@ use crate::calls::Continuation;
 use crate::context::Context;
 use crate::message::{Request, Response};
 use crate::metadata::{EpochRecord, Metadata, RebuildChange, ReplayId, ReplayProgress};
-use crate::store_calls::{StoreContinuation, StoreResult};
+use crate::store_calls::StoreContinuation;
 
 /// A node reads the objects of one assignment while it commits those of the other.
 const ASSIGNMENTS_PER_NODE: usize = 2;
@@ -90,27 +90,22 @@ impl Coordinator {
         }
     }
 
-    pub fn handle_scan_result(
+    pub fn has_run(&self, run_id: u64) -> bool {
+        self.runs.contains_key(&run_id)
+    }
+
+    pub fn handle_scan_response(
         &mut self,
         context: &mut Context,
         inputs: &RebuildInputs,
         run_id: u64,
-        result: StoreResult,
+        response: StoreResponse,
     ) {
         let (Some(run), now_ms) = (self.runs.get_mut(&run_id), context.now_ms()) else {
             return;
         };
-        match result {
-            Ok(response) => {
-                run.scanner.handle_response(response);
-                (run.last_success_ms, run.next_request_ms) = (now_ms, Some(now_ms));
-            }
-            Err(error) => {
-                tracing::debug!(epoch = %run.id.epoch, %error, "the replay waits for the store");
-                (run.last_failure_ms, run.next_request_ms) =
-                    (now_ms, Some(now_ms + RETRY_DELAY_MS));
-            }
-        }
+        run.scanner.handle_response(response);
+        (run.last_success_ms, run.next_request_ms) = (now_ms, Some(now_ms));
         self.advance_run(context, inputs, run_id);
     }
 
@@ -160,6 +155,10 @@ impl Coordinator {
             return;
         };
         run.advance_scan(context, run_id);
+        let is_scan = |own: &_| matches!(*own, StoreContinuation::Rebuild(RebuildCall::Scan { run_id: id }) if id == run_id);
+        if context.store_calls.find_failure(is_scan).is_some() {
+            run.last_failure_ms = now_ms;
+        }
         let nodes = metadata.members.keys().copied();
         let nodes = nodes.filter(|node| {
             inputs.peers.can_reach(*node, now_ms) && !self.backoffs_ms.contains_key(node)

@@ -21,7 +21,7 @@ use std::ops::Range;
 
 use asterism_cluster_api::{ReplayBatch, ReplayOutput, Unavailable};
 use asterism_protocol::Epoch;
-use asterism_report_log::{ObjectId, StreamId};
+use asterism_report_log::{ObjectId, StoreResponse, StreamId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -35,7 +35,7 @@ use crate::metadata::Loss;
 use crate::metadata_sync::MetadataSync;
 use crate::peers::PeerTable;
 use crate::replica::ReplicaSet;
-use crate::store_calls::StoreResult;
+use crate::store_calls::StoreContinuation;
 use crate::time::Interval;
 
 const CHECK_INTERVAL_MS: u64 = 500;
@@ -126,6 +126,16 @@ impl Replayer {
     pub fn handle_tick(&mut self, context: &mut Context, inputs: &RebuildInputs) {
         self.coordinator.handle_tick(context, inputs);
         self.secrets.handle_tick(context, inputs);
+        context.store_calls.cancel_calls(|own| match *own {
+            StoreContinuation::Rebuild(RebuildCall::Scan { run_id }) => {
+                !self.coordinator.has_run(run_id)
+            }
+            StoreContinuation::Rebuild(RebuildCall::Read { task_id, .. }) => {
+                !self.worker.has_task(task_id)
+            }
+            StoreContinuation::Rebuild(RebuildCall::Secrets(id)) => !self.secrets.has_stream(id),
+            _ => false,
+        });
         if (self.check_interval).poll_due(context.now_ms(), CHECK_INTERVAL_MS) {
             check_positions(context, inputs);
         }
@@ -194,21 +204,21 @@ impl Replayer {
         }
     }
 
-    pub fn handle_store_result(
+    pub fn handle_store_response(
         &mut self,
         context: &mut Context,
         inputs: &RebuildInputs,
         call: RebuildCall,
-        result: StoreResult,
+        response: StoreResponse,
     ) {
         match call {
             RebuildCall::Scan { run_id } => {
-                (self.coordinator).handle_scan_result(context, inputs, run_id, result);
+                (self.coordinator).handle_scan_response(context, inputs, run_id, response);
             }
             RebuildCall::Read { task_id, id } => {
-                (self.worker).handle_read_result(context, inputs, (task_id, id), result);
+                (self.worker).handle_read_response(context, inputs, (task_id, id), response);
             }
-            RebuildCall::Secrets(id) => self.secrets.handle_write(context, inputs, id, result),
+            RebuildCall::Secrets(id) => self.secrets.handle_write(context, inputs, id),
             _ => unreachable!("a call to a node"),
         }
     }

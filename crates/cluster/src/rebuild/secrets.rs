@@ -20,7 +20,7 @@ use crate::context::Context;
 use crate::ids::RaftGroupId;
 use crate::message::{Request, Response};
 use crate::metadata::{EpochRecord, RebuildChange};
-use crate::store_calls::{StoreContinuation, StoreResult};
+use crate::store_calls::StoreContinuation;
 
 const PAGE_BYTES: u32 = 256 << 10;
 /// An object has frames of at most this size, like one with reports.
@@ -57,8 +57,6 @@ struct SecretStream {
     due_shards: Vec<ShardId>,
     /// The content of `next_id`.
     pages: BTreeMap<ShardId, SecretPage>,
-    /// True from the first attempt to write them. They are then fixed, because the object may exist.
-    is_writing: bool,
     is_busy: bool,
 }
 
@@ -113,16 +111,8 @@ impl SecretWriter {
         stream.advance(context, inputs);
     }
 
-    pub fn handle_write(
-        &mut self,
-        context: &mut Context,
-        inputs: &RebuildInputs,
-        id: ObjectId,
-        result: StoreResult,
-    ) {
-        if let Some(stream) = self.finish_call(id)
-            && result.is_ok()
-        {
+    pub fn handle_write(&mut self, context: &mut Context, inputs: &RebuildInputs, id: ObjectId) {
+        if let Some(stream) = self.finish_call(id) {
             for (shard, page) in std::mem::take(&mut stream.pages) {
                 stream.logged_counts.insert(shard, page.next_cursor);
                 if page.secrets.len() >= PAGE_BYTES as usize {
@@ -130,9 +120,12 @@ impl SecretWriter {
                 }
             }
             stream.next_id.sequence += 1;
-            stream.is_writing = false;
             stream.advance(context, inputs);
         }
+    }
+
+    pub fn has_stream(&self, id: ObjectId) -> bool {
+        (self.streams.get(&id.epoch)).is_some_and(|stream| stream.next_id == id)
     }
 
     fn finish_call(&mut self, id: ObjectId) -> Option<&mut SecretStream> {
@@ -160,7 +153,6 @@ impl SecretStream {
             next_commit_ms: context.now_ms() + COMMIT_INTERVAL_MS,
             due_shards: Vec::new(),
             pages: BTreeMap::new(),
-            is_writing: false,
             is_busy: false,
         }
     }
@@ -183,7 +175,6 @@ impl SecretStream {
         let secrets = Vec::from_iter(self.pages.values().map(|page| page.secrets.clone()));
         // The shards share an object, which costs far more than a few secrets.
         if let Some(&shard) = self.due_shards.last()
-            && !self.is_writing
             && secrets.iter().map(Bytes::len).sum::<usize>() < PAGE_BYTES as usize
         {
             let query = ShardQuery::Secrets {
@@ -197,7 +188,6 @@ impl SecretStream {
                 continuation,
             );
         }
-        self.is_writing = true;
         let header = ObjectHeader {
             id,
             metric_count: 0,

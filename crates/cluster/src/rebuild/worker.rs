@@ -24,7 +24,7 @@ use crate::ids::RaftGroupId;
 use crate::message::{Caller, Request, Response};
 use crate::metadata::{EpochRecord, Loss, Metadata, RebuildChange};
 use crate::resource_budget::MemoryUse;
-use crate::store_calls::{StoreContinuation, StoreResult};
+use crate::store_calls::StoreContinuation;
 
 /// A read reserves the size at which a writer ends an object.
 const READ_RESERVATION_BYTES: usize = 4 << 20;
@@ -36,6 +36,8 @@ const RETRY_DELAY_MS: u64 = 100;
 const YIELD_DURATION_MS: u64 = 2000;
 /// A task ends if its coordinator has not asked for it, or the collector has kept it, for this long.
 const TASK_TIMEOUT_MS: u64 = 20_000;
+/// A node whose requests to the store have failed for this long leaves its tasks to the others.
+const ACCESS_TIMEOUT_MS: u64 = 3000;
 
 #[derive(Default)]
 pub(super) struct Worker {
@@ -44,7 +46,6 @@ pub(super) struct Worker {
     /// The collector's threads that wait for a batch.
     replies: VecDeque<Reply<ReplayBatch>>,
     last_collector_ms: Option<u64>,
-    read_count: usize,
     account: Option<MemoryAccount>,
 }
 
@@ -87,7 +88,7 @@ impl Worker {
             (task.caller, task.request_ms) = (caller, now_ms);
             return Ok(());
         }
-        if !inputs.sync.is_ready() || !self.has_collector(now_ms) {
+        if !inputs.sync.is_ready() || !self.has_collector(now_ms) || lacks_store(context) {
             return Err(Unavailable::NotReady);
         }
         let task = Task {
@@ -115,20 +116,23 @@ impl Worker {
             || (self.last_collector_ms).is_some_and(|time_ms| now_ms < time_ms + TASK_TIMEOUT_MS)
     }
 
-    pub fn handle_read_result(
+    pub fn has_task(&self, task_id: u64) -> bool {
+        self.tasks.contains_key(&task_id)
+    }
+
+    pub fn handle_read_response(
         &mut self,
         context: &mut Context,
         inputs: &RebuildInputs,
         (task_id, id): (u64, ObjectId),
-        result: StoreResult,
+        response: StoreResponse,
     ) {
-        self.read_count -= 1;
         let Some(task) = self.tasks.get_mut(&task_id) else {
             return;
         };
         task.read_count -= 1;
-        let (Ok(StoreResponse::Object(object)), Some((metadata, record))) =
-            (result, task.get_record(inputs))
+        let (StoreResponse::Object(object), Some((metadata, record))) =
+            (response, task.get_record(inputs))
         else {
             return self.fail_task(context, task_id);
         };
@@ -237,23 +241,27 @@ impl Worker {
             return;
         }
         let now_ms = context.now_ms();
-        let has_collector = self.has_collector(now_ms);
+        let can_replay = self.has_collector(now_ms) && !lacks_store(context);
+        let mut read_count = self
+            .tasks
+            .values()
+            .map(|task| task.read_count)
+            .sum::<usize>();
         let mut used_bytes = self.tasks.values().map(Task::get_size_bytes).sum::<usize>()
-            + self.read_count * READ_RESERVATION_BYTES;
+            + read_count * READ_RESERVATION_BYTES;
         let limit_bytes = context.budget.get_memory_limit_bytes(MemoryUse::Replay) as usize;
         self.tasks.retain(|&task_id, task| {
             let state = task.get_record(inputs);
-            let state =
-                state.filter(|_| has_collector && now_ms < task.request_ms + TASK_TIMEOUT_MS);
+            let state = state.filter(|_| can_replay && now_ms < task.request_ms + TASK_TIMEOUT_MS);
             let Some((metadata, record)) = state else {
                 context.send_response(task.caller, Response::Failed(Unavailable::NotReady));
                 return false;
             };
-            while self.read_count < MAX_READ_COUNT
+            while read_count < MAX_READ_COUNT
                 && used_bytes + READ_RESERVATION_BYTES <= limit_bytes
                 && task.start_read(context, task_id)
             {
-                self.read_count += 1;
+                read_count += 1;
                 used_bytes += READ_RESERVATION_BYTES;
             }
             while task.is_batch_due()
@@ -283,6 +291,12 @@ impl Worker {
             context.send_response(task.caller, Response::Failed(Unavailable::NotReady));
         }
     }
+}
+
+fn lacks_store(context: &Context) -> bool {
+    let failure = context.store_calls.access.get_failure();
+    !context.has_report_log
+        || failure.is_some_and(|own| context.now_ms() >= own.since_ms + ACCESS_TIMEOUT_MS)
 }
 
 impl Task {

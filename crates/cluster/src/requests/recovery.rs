@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use asterism_cluster_api::{AdminError, NodeId, Unavailable};
 use asterism_protocol::Epoch;
+use asterism_report_log::StoreResponse;
 use asterism_shard::{ShardId, ShardResponse};
 
 use super::finish_command;
@@ -20,7 +21,7 @@ use crate::recovery::{
     Promotion, RecoveryRequest, RecoveryResponse, ReplicaSurvey, Scope, Step, Surveys,
 };
 use crate::state_file::StateFile;
-use crate::store_calls::{StoreContinuation, StoreResult};
+use crate::store_calls::StoreContinuation;
 
 /// The command fails after this time, which is below the timeout of the operator's client.
 const RECOVERY_TIMEOUT_MS: u64 = 100_000;
@@ -131,11 +132,10 @@ impl RecoveryCoordinator {
         context: &mut Context,
         addresses: &mut BTreeMap<NodeId, String>,
         run_id: u64,
-        result: StoreResult,
+        result: Result<StoreResponse, String>,
     ) {
         let (mut run, mut loader) =
             (self.loads.remove(&run_id)).expect("a load is kept until its response");
-        let result = result.map_err(|error| error.to_string());
         match result.and_then(|response| loader.handle_response(response)) {
             Ok(Some(request)) => {
                 self.loads.insert(run_id, (run, loader));

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use asterism_protocol::Epoch;
-use asterism_report_log::{StreamEnd, StreamId};
+use asterism_report_log::{StoreResponse, StreamEnd, StreamId};
 use asterism_shard::{Position, ShardId};
 
 use super::store_scan::StoreContent;
@@ -15,7 +15,6 @@ use super::{RollbackDetector, RollbackScope};
 use crate::history::Timelines;
 use crate::ids::RaftGroupId;
 use crate::metadata::{EpochRecord, Metadata, RebuildChange};
-use crate::store_calls::StoreResult;
 
 /// A request that is not committed after this time is repeated.
 const REPLAY_REQUEST_TIMEOUT_MS: u64 = 3000;
@@ -29,14 +28,14 @@ pub(super) struct ReplayRequest {
 }
 
 impl RollbackDetector {
-    pub fn handle_store_result(
+    pub fn handle_store_response(
         &mut self,
         scope: &mut RollbackScope,
         boot_id: u64,
-        result: StoreResult,
+        response: StoreResponse,
     ) {
         if boot_id == self.boot_id {
-            self.scan.handle_result(result, scope.context.now_ms());
+            self.scan.handle_response(response);
             self.scan.poll_request(scope.context, boot_id);
         }
     }

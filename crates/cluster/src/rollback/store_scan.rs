@@ -7,9 +7,8 @@ use asterism_protocol::Epoch;
 use asterism_report_log::{LogScanner, StoreRequest, StoreResponse, StreamEnd, StreamId};
 
 use crate::context::Context;
-use crate::store_calls::{StoreContinuation, StoreResult};
+use crate::store_calls::StoreContinuation;
 
-const RETRY_DELAY_MS: u64 = 500;
 const CLOSE_PAGE_SIZE: usize = 1000;
 
 /// The content of the store at some time after the node's start.
@@ -27,8 +26,7 @@ pub(super) struct StoreScan {
     /// The key after which the current listing continues.
     start_after: Option<String>,
     content: StoreContent,
-    /// It is `u64::MAX` while a request runs.
-    next_request_ms: u64,
+    is_request_running: bool,
 }
 
 /// The closes come last, so an epoch that is deleted during the scan is among them.
@@ -55,21 +53,20 @@ impl StoreScan {
             max_count,
         };
         let request = match &self.step {
-            _ if context.now_ms() < self.next_request_ms => None,
+            _ if self.is_request_running => None,
             Step::FindEpoch => Some(create_listing("epochs", 1)),
             Step::ScanEpoch(_, scanner) => scanner.create_request(),
             Step::ListCloses => Some(create_listing("closes", CLOSE_PAGE_SIZE)),
             Step::Finished => None,
         };
         if let Some(request) = request {
-            self.next_request_ms = u64::MAX;
+            self.is_request_running = true;
             context.call_store(request, StoreContinuation::DiskCheck { boot_id });
         }
     }
 
-    pub fn handle_result(&mut self, result: StoreResult, now_ms: u64) {
-        self.next_request_ms = now_ms + u64::from(result.is_err()) * RETRY_DELAY_MS;
-        let Ok(response) = result else { return };
+    pub fn handle_response(&mut self, response: StoreResponse) {
+        self.is_request_running = false;
         self.step = match (std::mem::take(&mut self.step), response) {
             (Step::FindEpoch, StoreResponse::Entries(mut entries)) => {
                 self.start_after = entries.pop().map(|entry| entry.key);

@@ -7,25 +7,28 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
 use super::{convert_error, limit_duration};
+use crate::keys::is_epoch_object_key;
 use crate::object::allocate_aligned_buffer;
 use crate::store::{ObjectEntry, Store, StoreError, StoreRequest, StoreResponse};
 
 /// A request to a hung mount keeps its thread and its content after its timeout.
-const MAX_RUNNING_COUNT: usize = 24;
+const MAX_RUNNING_COUNT: usize = 48;
 
 pub(super) struct DirectoryStore {
     root: PathBuf,
     permits: Arc<Semaphore>,
+    /// The device that had the root at the first request.
+    first_device: Arc<OnceLock<u64>>,
 }
 
 impl DirectoryStore {
@@ -33,12 +36,14 @@ impl DirectoryStore {
         Self {
             root,
             permits: Arc::new(Semaphore::new(MAX_RUNNING_COUNT)),
+            first_device: Arc::default(),
         }
     }
 
     async fn run_request(&self, request: StoreRequest) -> Result<StoreResponse> {
         let permit = limit_duration(0, async { Ok(self.permits.clone().acquire_owned().await?) });
         let (permit, root) = (permit.await?, self.root.clone());
+        let first_device = self.first_device.clone();
         let size_bytes = match &request {
             StoreRequest::Create { content, .. } => Some(content.len() as u64),
             StoreRequest::DeleteAll { .. } => None,
@@ -46,8 +51,7 @@ impl DirectoryStore {
         };
         let task = spawn_blocking(move || {
             let _permit = permit;
-            // Without the root, a missing object would prove nothing.
-            Ok(execute_request(&fs::canonicalize(root)?, request)?)
+            guard_root(&root, &first_device, |root| execute_request(root, request))
         });
         match size_bytes {
             Some(size_bytes) => limit_duration(size_bytes, async { task.await? }).await,
@@ -65,6 +69,29 @@ impl Store for DirectoryStore {
     }
 }
 
+/// Returns the result of `operation` only if the log's directory was at `root` before and after it.
+/// Without that directory, a missing object would prove nothing, and a written one would be lost.
+fn guard_root<T>(
+    root: &Path,
+    first_device: &OnceLock<u64>,
+    operation: impl FnOnce(&Path) -> io::Result<T>,
+) -> Result<T> {
+    let root = fs::canonicalize(root)?;
+    let read_identity = || fs::metadata(&root).map(|metadata| (metadata.dev(), metadata.ino()));
+    let identity = read_identity()?;
+    ensure!(
+        identity.0 == *first_device.get_or_init(|| identity.0)
+            || fs::read_dir(&root)?.next().is_some(),
+        "it is empty and on another device than before, like a mount point without its mount"
+    );
+    let result = operation(&root);
+    ensure!(
+        read_identity()? == identity,
+        "it was replaced during the request"
+    );
+    Ok(result?)
+}
+
 fn execute_request(root: &Path, request: StoreRequest) -> io::Result<StoreResponse> {
     match request {
         StoreRequest::Create { key, content } => {
@@ -73,6 +100,11 @@ fn execute_request(root: &Path, request: StoreRequest) -> io::Result<StoreRespon
         StoreRequest::Read { key } => {
             let content = ignore_missing(read_object(&root.join(key)))?;
             return Ok(StoreResponse::Object(content));
+        }
+        StoreRequest::Find { key } => {
+            let size_bytes = ignore_missing(fs::metadata(root.join(&key)))?.map(|own| own.len());
+            let entry = size_bytes.map(|size_bytes| ObjectEntry { key, size_bytes });
+            return Ok(StoreResponse::Entries(Vec::from_iter(entry)));
         }
         StoreRequest::List {
             prefix,
@@ -92,9 +124,8 @@ fn execute_request(root: &Path, request: StoreRequest) -> io::Result<StoreRespon
         }
         StoreRequest::Erase { key } => erase_object(root, &root.join(key))?,
         StoreRequest::DeleteAll { prefix } => {
-            let path = root.join(prefix);
-            ignore_missing(fs::remove_dir_all(&path))?;
-            sync_parents(root, &path)?;
+            delete_directory(root, &prefix)?;
+            sync_parents(root, &root.join(prefix))?;
         }
     }
     Ok(StoreResponse::Done)
@@ -120,7 +151,11 @@ fn create_object(root: &Path, path: &Path, content: &[u8]) -> io::Result<StoreRe
         }
         // The write that has linked the file may not have reached its fsync.
         Err(error) if error.kind() == ErrorKind::AlreadyExists && path.is_file() => {
-            sync_parents(root, path).map(|()| StoreResponse::AlreadyExists)
+            sync_parents(root, path)?;
+            Ok(match read_object(path)? == content {
+                true => StoreResponse::Done,
+                false => StoreResponse::AlreadyExists,
+            })
         }
         Err(error) => Err(error),
     }
@@ -147,13 +182,25 @@ fn create_temporary_file(root: &Path, path: &Path) -> io::Result<(File, PathBuf)
         match File::create_new(&temporary_path) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => number += 1,
             Err(error) if error.kind() == ErrorKind::NotFound && !has_parents => {
-                fs::create_dir_all(path.parent().unwrap_or(root))?;
+                create_parents(root, path)?;
                 sync_parents(root, path)?;
                 has_parents = true;
             }
             result => return Ok((result?, temporary_path.into())),
         }
     }
+}
+
+/// Never creates `root`, which may be a mount that has just vanished.
+fn create_parents(root: &Path, path: &Path) -> io::Result<()> {
+    let parents = Vec::from_iter(path.ancestors().skip(1).take_while(|&own| own != root));
+    for directory in parents.into_iter().rev() {
+        match fs::create_dir(directory) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+            result => result?,
+        }
+    }
+    Ok(())
 }
 
 /// If `buffer` is large and aligned, passes the size of its whole blocks to `transfer` while `file`
@@ -238,6 +285,31 @@ fn list_directory(
     Ok(())
 }
 
+/// Removes the log's files below `prefix`, and each directory that is then empty.
+fn delete_directory(root: &Path, prefix: &str) -> io::Result<()> {
+    let path = root.join(prefix);
+    let Some(entries) = ignore_missing(fs::read_dir(&path))? else {
+        return Ok(());
+    };
+    for entry in entries {
+        let entry = entry?;
+        let Some(key) = (entry.file_name().to_str()).map(|name| format!("{prefix}/{name}")) else {
+            continue;
+        };
+        if entry.file_type()?.is_dir() {
+            delete_directory(root, &key)?;
+        } else if key.split('#').next().is_some_and(is_epoch_object_key) {
+            ignore_missing(fs::remove_file(entry.path()))?;
+        }
+    }
+    match fs::remove_dir(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        // Other files remain, so the removals become durable only through this directory.
+        Err(_) => File::open(&path)?.sync_all(),
+        Ok(()) => Ok(()),
+    }
+}
+
 /// Overwrites and removes the file at `path`, and the temporary files of its interrupted writes.
 fn erase_object(root: &Path, path: &Path) -> io::Result<()> {
     let (directory, name) = (path.parent().unwrap_or(root), path.file_name());
@@ -279,6 +351,34 @@ fn ignore_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn root_that_vanishes_during_a_request_is_an_error_and_is_not_created_again() {
+        let (key, content) = ("a/b".to_owned(), Bytes::new());
+        for request in [
+            StoreRequest::Read { key: key.clone() },
+            StoreRequest::DeleteAll { prefix: "a".into() },
+            StoreRequest::Create { key, content },
+        ] {
+            let parent = tempfile::tempdir().unwrap();
+            let root = parent.path().join("log");
+            fs::create_dir(&root).unwrap();
+            let result = guard_root(&root, &OnceLock::new(), |root| {
+                fs::rename(root, parent.path().join("moved"))?;
+                execute_request(root, request)
+            });
+            assert!(result.is_err() && !root.exists(), "{result:?}");
+        }
+    }
+
+    #[test]
+    fn empty_root_on_another_device_is_an_error() {
+        let directory = tempfile::tempdir().unwrap();
+        let other_device = OnceLock::from(!fs::metadata(&directory).unwrap().dev());
+        assert!(guard_root(directory.path(), &other_device, |_| Ok(())).is_err());
+        fs::create_dir(directory.path().join("facts")).unwrap();
+        assert!(guard_root(directory.path(), &other_device, |_| Ok(())).is_ok());
+    }
 
     #[test]
     fn large_object_is_stored_unchanged_at_any_alignment_and_size() {

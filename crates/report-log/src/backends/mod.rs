@@ -1,4 +1,7 @@
-//! The stores of a real cluster, on `object_store`.
+//! The stores of a real cluster.
+//!
+//! They execute a request once, and answer only what the store has proven. Everything else is an
+//! error, or `NotFound`. The cluster's `store_calls` repeats the request.
 
 mod bucket;
 mod directory;
@@ -9,15 +12,12 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
 pub use asterism_s3::{DEFAULT_REGION, S3Config};
-use bytes::Bytes;
-use object_store::path::Path as Key;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use serde::{Deserialize, Serialize};
 
 use self::bucket::BucketStore;
 pub use self::bucket::UnsuitableBucket;
 use self::directory::DirectoryStore;
-use crate::store::{Store, StoreError, StoreResponse};
+use crate::store::{Store, StoreError};
 
 /// The timeout of a request without a body.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -73,32 +73,4 @@ async fn limit_duration<T>(size_bytes: u64, request: impl Future<Output = Result
 
 fn convert_error(error: anyhow::Error) -> StoreError {
     StoreError(format!("{error:#}"))
-}
-
-async fn create_object(
-    store: &impl ObjectStore,
-    key: &Key,
-    content: Bytes,
-) -> Result<StoreResponse> {
-    match store
-        .put_opts(key, content.into(), PutMode::Create.into())
-        .await
-    {
-        Ok(_) => Ok(StoreResponse::Done),
-        // The library also maps a 409 to this error, after which S3 has written nothing.
-        Err(object_store::Error::AlreadyExists { .. }) => {
-            store.head(key).await?;
-            Ok(StoreResponse::AlreadyExists)
-        }
-        Err(error) => Err(error.into()),
-    }
-}
-
-async fn read_object(store: &impl ObjectStore, key: &Key) -> Result<StoreResponse> {
-    let object = match limit_duration(0, async { Ok(store.get(key).await) }).await? {
-        Err(object_store::Error::NotFound { .. }) => return Ok(StoreResponse::Object(None)),
-        result => result?,
-    };
-    let content = limit_duration(object.meta.size, async { Ok(object.bytes().await?) });
-    Ok(StoreResponse::Object(Some(content.await?)))
 }
