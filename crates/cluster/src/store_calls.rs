@@ -177,6 +177,7 @@ impl StoreCallTable {
     }
 
     /// Returns whether a matching call awaits its response.
+    #[cfg(test)]
     pub fn has_calls(&self, is_match: impl Fn(&StoreContinuation) -> bool) -> bool {
         self.calls.values().any(|call| is_match(&call.continuation))
     }

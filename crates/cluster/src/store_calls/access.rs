@@ -46,6 +46,7 @@ impl StoreAccess {
 
     /// Returns whether the store has answered a probe that started at `time_ms` or later, and
     /// nothing has shown an outage since.
+    #[expect(dead_code)]
     pub fn is_proven_since(&self, time_ms: u64) -> bool {
         self.get_failure().is_none() && self.proven_ms >= Some(time_ms)
     }
