@@ -62,6 +62,7 @@ print(repr(client.get_status()))
 
 
 CLIENT_SOURCE = f"""
+# mypy: ignore-errors
 import multiprocessing, os, signal, sys, time
 from asterism_client import Client, ClientError
 from metrics import DEFINITIONS
@@ -96,7 +97,9 @@ if __name__ == "__main__":
     assert run_program(get_project("python"), source) == ["7.0"] * 6
 
 
-def test_python_child_does_not_keep_the_lock_of_a_killed_parent(get_project: Callable[[str], Project]) -> None:
+def test_python_child_does_not_keep_the_lock_of_a_killed_parent(
+    get_project: Callable[[str], Project],
+) -> None:
     source = """
 read_end, write_end = os.pipe()
 started_read_end, started_write_end = os.pipe()
@@ -118,7 +121,9 @@ with open_client("killed") as client:
     assert run_program(get_project("python"), source) == ["7.0"]
 
 
-def test_python_invalid_text_raises_client_error_without_the_value(get_project: Callable[[str], Project]) -> None:
+def test_python_invalid_text_raises_client_error_without_the_value(
+    get_project: Callable[[str], Project],
+) -> None:
     source = """
 client = Client.open_for_test(DEFINITIONS)
 try:

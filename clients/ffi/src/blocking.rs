@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::executor::block_on;
 
-use crate::{Client, ClientStatus, Result};
+use crate::{Client, ClientStatus, Result, Timeout};
 
 #[uniffi::export]
 impl Client {
@@ -14,7 +14,7 @@ impl Client {
     }
 
     /// Blocks until `flush` returns.
-    pub fn flush_blocking(&self, timeout: Duration) -> Result<bool> {
+    pub fn flush_blocking(&self, timeout: Timeout) -> Result<bool> {
         block_on(self.flush(timeout))
     }
 

@@ -10,7 +10,7 @@ use asterism_client::{
 
 use crate::types::ForeignClock;
 use crate::worker::{Settings, WorkerHandle};
-use crate::{ClientError, ClientListener, ClientStatus, Result, WallClock};
+use crate::{ClientError, ClientListener, ClientStatus, Result, Timeout, ValueText, WallClock};
 
 /// Records the measurements of one user profile, and delivers them in the background.
 ///
@@ -87,18 +87,23 @@ impl Client {
     }
 
     /// Queues a measurement, with one value per attribute.
-    pub fn record(&self, metric_name: String, values: Vec<String>) -> Result<()> {
+    pub fn record(&self, metric_name: String, values: Vec<ValueText>) -> Result<()> {
         self.queue_recording(metric_name, values, Operation::Record)
     }
 
     /// Adds `amount` to a count or a sum. `leading_values` has all attributes but the last.
     #[uniffi::method(default(leading_values = [], amount = 1))]
-    pub fn add(&self, metric_name: String, leading_values: Vec<String>, amount: i64) -> Result<()> {
+    pub fn add(
+        &self,
+        metric_name: String,
+        leading_values: Vec<ValueText>,
+        amount: i64,
+    ) -> Result<()> {
         self.queue_recording(metric_name, leading_values, Operation::Add(amount))
     }
 
     /// Sets a maximum or a last value, with one value per attribute.
-    pub fn set(&self, metric_name: String, values: Vec<String>) -> Result<()> {
+    pub fn set(&self, metric_name: String, values: Vec<ValueText>) -> Result<()> {
         self.queue_recording(metric_name, values, Operation::Set)
     }
 
@@ -113,9 +118,11 @@ impl Client {
     }
 
     /// Uploads at once. Returns whether everything that is due was delivered within `timeout`.
-    pub async fn flush(&self, timeout: Duration) -> Result<bool> {
+    pub async fn flush(&self, timeout: Timeout) -> Result<bool> {
         let flush = move |client: Arc<native::Client>| async move {
-            tokio::time::timeout(timeout, client.flush()).await.is_ok()
+            tokio::time::timeout(timeout.0, client.flush())
+                .await
+                .is_ok()
         };
         self.worker.run_future(flush).await
     }
@@ -148,12 +155,12 @@ impl Client {
     fn queue_recording(
         &self,
         metric_name: String,
-        values: Vec<String>,
+        values: Vec<ValueText>,
         operation: Operation,
     ) -> Result<()> {
         let recording = Recording {
             metric_name,
-            values,
+            values: values.into_iter().map(|value| value.0).collect(),
             operation,
         };
         recording.validate(&self.metrics)?;

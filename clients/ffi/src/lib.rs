@@ -13,7 +13,7 @@ mod worker;
 pub use client::Client;
 pub use types::{
     CallbackError, ClientError, ClientEvent, ClientListener, ClientStatus, DropReason, EventKind,
-    ListedMeasurement, WallClock,
+    ListedMeasurement, Timeout, ValueText, WallClock,
 };
 
 uniffi::setup_scaffolding!();

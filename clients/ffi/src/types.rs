@@ -1,8 +1,23 @@
 //! The values that cross the language boundary.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use asterism_client::{self as native, Clock, SystemClock};
+
+/// A duration that crosses the boundary in seconds. UniFFI's own aborts a Swift application if it is
+/// negative or very large.
+pub struct Timeout(pub Duration);
+
+uniffi::custom_type!(Timeout, f64, {
+    lower: |timeout| timeout.0.as_secs_f64(),
+    try_lift: |seconds| Ok(Timeout(Duration::try_from_secs_f64(seconds.max(0.0)).unwrap_or(Duration::MAX))),
+});
+
+/// A measured value. `uniffi.toml` gives Kotlin a check for unpaired surrogates.
+pub struct ValueText(pub String);
+
+uniffi::custom_newtype!(ValueText, String);
 
 /// Why a call failed. No message contains a measured value.
 #[derive(Clone, Debug, thiserror::Error, uniffi::Error)]

@@ -1,5 +1,6 @@
 //! The thread that opens the client and applies the application's calls in their order.
 
+use std::io::ErrorKind;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, ThreadId};
@@ -7,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use asterism_client::{self as native, Recorder, Recording};
 use futures::channel::oneshot;
+use futures::future::{FutureExt, Shared};
 use tokio::runtime::{self, Runtime};
 
 use crate::waking::wake_on_new_thread;
@@ -15,7 +17,11 @@ use crate::{ClientError, ClientEvent, ClientListener, Result};
 /// Bounds the recordings and events that wait while the disk or the listener hangs.
 const MAX_QUEUE_LENGTH: usize = 65_536;
 /// After a failed open, recordings are lost for this long before one causes another attempt.
-const OPEN_RETRY_DELAY: Duration = Duration::from_secs(10);
+const OPEN_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// The listener gets at most one failed open in this time.
+const OPEN_NOTICE_INTERVAL: Duration = Duration::from_secs(10);
+/// A client that was released, or whose process is exiting, unlocks its directory within this time.
+const LOCK_TIMEOUT: Duration = SHUTDOWN_TIMEOUT.saturating_add(Duration::from_secs(1));
 /// A name resolution cannot be aborted, so a shutdown stops waiting for it.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -34,6 +40,8 @@ pub struct WorkerHandle {
     /// `fork` copies this handle, but not the thread.
     process_id: u32,
     is_stopped: AtomicBool,
+    /// Completes when the worker has unlocked the directory.
+    worker_end: Shared<oneshot::Receiver<()>>,
 }
 
 #[derive(Clone)]
@@ -58,6 +66,7 @@ struct Worker {
     runtime: Runtime,
     opened: Option<(Arc<native::Client>, Recorder)>,
     failed_open_time: Option<Instant>,
+    open_notice_time: Option<Instant>,
     /// The first failure of a queued call since the last save.
     call_error: Option<ClientError>,
 }
@@ -83,15 +92,22 @@ impl WorkerHandle {
             runtime,
             opened: None,
             failed_open_time: None,
+            open_notice_time: None,
             call_error: None,
         };
         let builder = thread::Builder::new().name("asterism-worker".into());
-        let handle = (builder.spawn(move || worker.run(receiver))).map_err(convert_error)?;
+        let (end_sender, worker_end) = oneshot::channel();
+        let run_worker = move || {
+            worker.run(receiver);
+            drop(end_sender);
+        };
+        let handle = builder.spawn(run_worker).map_err(convert_error)?;
         Ok(Self {
             queue,
             thread_id: handle.thread().id(),
             process_id: std::process::id(),
             is_stopped: AtomicBool::new(false),
+            worker_end: worker_end.shared(),
         })
     }
 
@@ -143,7 +159,12 @@ impl WorkerHandle {
 
     pub async fn stop(&self) -> Result<()> {
         self.check_thread()?;
-        if self.check_running().is_err() || self.is_stopped.swap(true, Ordering::SeqCst) {
+        if self.process_id != std::process::id() {
+            return Ok(());
+        }
+        if self.is_stopped.swap(true, Ordering::SeqCst) {
+            // The first caller may have been cancelled.
+            _ = wake_on_new_thread(self.worker_end.clone()).await;
             return Ok(());
         }
         let (reply, receiver) = oneshot::channel();
@@ -214,7 +235,7 @@ impl Queue {
 
 impl Worker {
     fn run(mut self, receiver: mpsc::Receiver<Message>) {
-        _ = self.open();
+        _ = self.open_with_timeout(LOCK_TIMEOUT);
         let reply = loop {
             let message = receiver.recv().expect("the worker has a sender");
             if matches!(message, Message::Apply(_) | Message::Notify(_)) {
@@ -242,12 +263,31 @@ impl Worker {
 
     /// Returns the client, which it opens unless an earlier attempt has succeeded.
     fn open(&mut self) -> Result<Arc<native::Client>> {
+        self.open_with_timeout(Duration::ZERO)
+    }
+
+    /// Waits up to `lock_timeout` while another client has the directory. The calls stay queued.
+    fn open_with_timeout(&mut self, lock_timeout: Duration) -> Result<Arc<native::Client>> {
         if let Some((client, _)) = &self.opened {
             return Ok(client.clone());
         }
-        let client = (self.settings.open_client)().inspect_err(|error| {
+        let deadline = Instant::now() + lock_timeout;
+        let result = loop {
+            match (self.settings.open_client)() {
+                Err(native::ClientError::Store(error))
+                    if error.kind() == ErrorKind::ResourceBusy && Instant::now() < deadline =>
+                {
+                    thread::sleep(OPEN_RETRY_DELAY)
+                }
+                result => break result,
+            }
+        };
+        let client = result.inspect_err(|error| {
             self.failed_open_time = Some(Instant::now());
-            self.settings.notify_listener(error.into());
+            if (self.open_notice_time).is_none_or(|time| time.elapsed() >= OPEN_NOTICE_INTERVAL) {
+                self.open_notice_time = self.failed_open_time;
+                self.settings.notify_listener(error.into());
+            }
         })?;
         let (drop_queue, error_queue) = (self.queue.clone(), self.queue.clone());
         let client = client

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::{Arc, Mutex, OnceLock, mpsc};
 use std::time::Duration;
 
-use asterism_ffi::{CallbackError, Client, ClientError, ClientEvent, ClientListener};
+use asterism_ffi::{CallbackError, Client, ClientError, ClientEvent, ClientListener, ValueText};
 use tempfile::{NamedTempFile, tempdir};
 
 const CONFIG: &str = r#"{
@@ -51,7 +51,7 @@ fn open_with_listener(
 }
 
 fn record_locale(client: &Client, locale: &str) -> Result<(), ClientError> {
-    client.record("language".into(), vec![locale.into()])
+    client.record("language".into(), vec![ValueText(locale.into())])
 }
 
 fn count_pending(client: &Client) -> i64 {
@@ -68,6 +68,34 @@ fn shutdown_saves_the_queued_calls_and_unlocks_the_directory() {
     let result = record_locale(&client, "de");
     assert!(matches!(result, Err(ClientError::Unavailable(_))));
     assert_eq!(count_pending(&open_client(directory.path(), None)), 1);
+}
+
+#[test]
+fn next_client_keeps_its_calls_while_the_previous_one_has_the_directory() {
+    let directory = tempdir().unwrap();
+    let first = open_client(directory.path(), None);
+    record_locale(&first, "es").unwrap();
+    first.save_blocking().unwrap();
+    let second = open_client(directory.path(), None);
+    record_locale(&second, "de").unwrap();
+    std::thread::sleep(Duration::from_millis(200));
+    drop(first);
+    second.save_blocking().unwrap();
+    assert_eq!(count_pending(&second), 2);
+}
+
+#[test]
+fn shutdown_after_a_cancelled_one_waits_for_the_worker() {
+    let (file, (sender, receiver)) = (NamedTempFile::new().unwrap(), mpsc::channel::<()>());
+    let receiver = Mutex::new(receiver);
+    let client = open_with_listener(file.path(), None, move |_| {
+        _ = receiver.lock().unwrap().recv()
+    });
+    for _ in 0..2 {
+        assert!(futures::FutureExt::now_or_never(client.shutdown()).is_none());
+    }
+    drop(sender);
+    client.shutdown_blocking().unwrap();
 }
 
 #[test]

@@ -122,7 +122,9 @@ class Client:
     @_convert_errors
     def add(self, metric_name: str, leading_values: Sequence[str | float] = (), amount: int = 1) -> None:
         """Adds `amount` to a count or a sum. `leading_values` has all attributes but the last."""
-        self._native.add(metric_name, _format_values(leading_values), max(-_MAX_AMOUNT, min(amount, _MAX_AMOUNT)))
+        self._native.add(
+            metric_name, _format_values(leading_values), max(-_MAX_AMOUNT, min(amount, _MAX_AMOUNT))
+        )
         self._save_in_daemon()
 
     @_convert_errors
@@ -145,7 +147,7 @@ class Client:
     @_convert_errors
     def flush(self, timeout_s: float) -> bool:
         """Uploads at once. Returns whether everything that is due was delivered within `timeout_s`."""
-        return self._native.flush_blocking(timedelta(seconds=max(timeout_s, 0)))
+        return self._native.flush_blocking(timeout_s)
 
     @_convert_errors
     def process_pending(self) -> timedelta:

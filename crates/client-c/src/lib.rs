@@ -35,8 +35,11 @@ pub struct AsterismClient {
     core: Mutex<ClientCore>,
     /// A copy of the core's, to validate a call without its lock.
     metrics: Vec<Metric>,
-    /// The calls that found the core locked, with their Unix time and uptime.
+    /// The calls that found the core locked or saving, with their Unix time and uptime.
     deferred: Mutex<Vec<(Recording, u64, u64)>>,
+    /// True from a save until the next request or wait. The core sends only what it has saved, so a
+    /// call during each save would otherwise block it forever.
+    is_saving: AtomicBool,
     /// By thread, so that a poll frees nothing that another thread is reading.
     buffers: Mutex<HashMap<ThreadId, ActionBuffers>>,
     calls: CallCounter,
@@ -51,6 +54,7 @@ impl AsterismClient {
             metrics: core.config().metrics.clone(),
             core: Mutex::new(core),
             deferred: Mutex::default(),
+            is_saving: false.into(),
             buffers: Mutex::default(),
             calls: CallCounter::default(),
             fork_guard: Mutex::new(ForkGuard::new()?),
@@ -78,13 +82,28 @@ impl AsterismClient {
     fn poll_action(&self, now_ms: u64) -> io::Result<Action> {
         let _call = self.claim_client()?;
         let mut core = self.core.lock();
-        Ok((self.observe_uptime(self.apply_deferred(&mut core), now_ms)).poll_action(now_ms))
+        // The time must not pass that of a deferred call.
+        let deferred_ms = self.deferred.lock().first().map(|call| call.1);
+        let early_action = (deferred_ms.filter(|_| self.is_saving.load(Relaxed)))
+            .map(|deferred_ms| core.poll_action(deferred_ms.min(now_ms)))
+            .filter(|action| !matches!(action, Action::Wait(_)));
+        let action = early_action.unwrap_or_else(|| {
+            (self.observe_uptime(self.apply_deferred(&mut core), now_ms)).poll_action(now_ms)
+        });
+        if !matches!(action, Action::Notify(_)) {
+            (self.is_saving).store(matches!(action, Action::SaveState(_)), Relaxed);
+        }
+        Ok(action)
     }
 
     /// Another thread may hold the lock for its cryptography, so this does not wait for it.
     fn apply_recording(&self, recording: Recording, now_ms: u64) -> Result<(), Box<dyn Error>> {
         let _call = self.claim_client()?;
-        if let Some(mut core) = self.core.try_lock() {
+        if let Some(mut core) = self
+            .core
+            .try_lock()
+            .filter(|_| !self.is_saving.load(Relaxed))
+        {
             let core = self.observe_uptime(self.apply_deferred(&mut core), now_ms);
             return Ok(core.apply(&recording, now_ms)?);
         }
@@ -363,7 +382,9 @@ pub extern "C" fn asterism_handle_save_result(
     is_saved: bool,
     now_ms: u64,
 ) {
-    client.update_core(now_ms, |core| core.handle_save_result(is_saved, now_ms));
+    if let Ok(_call) = client.calls.begin_call() {
+        client.core.lock().handle_save_result(is_saved, now_ms);
+    }
 }
 
 /// Completes a request with its response, whatever its status. `retry_after` is that header, or empty.

@@ -105,6 +105,24 @@ fn threads_that_share_a_client_deliver_each_measurement_once() {
 }
 
 #[test]
+fn calls_during_every_save_do_not_block_a_delivery() {
+    let _guard = TEST_LOCK.lock();
+    let (client, mut save_count) = (open_client(), 0);
+    record_value(client, "es-MX");
+    let mut has_sent_upload = false;
+    let acknowledged_count = perform_actions(client, NOW_MS, |action, url, _| {
+        has_sent_upload |= action.kind == Kind::SendPost && is_upload_url(url);
+        if action.kind == Kind::SaveState && !has_sent_upload {
+            save_count += 1;
+            assert!(save_count < 100, "the client only saves");
+            add_and_set(client, NOW_MS);
+        }
+        false
+    });
+    assert_eq!(acknowledged_count, 1);
+}
+
+#[test]
 fn failed_save_yields_a_failure() {
     let _guard = TEST_LOCK.lock();
     let client = open_client();

@@ -30,7 +30,7 @@ pub struct Client {
     queue: Arc<CallQueue>,
     refused_calls: Arc<RefusedCalls>,
     metrics: Arc<[Metric]>,
-    /// Started by the first [`Client::recorder`].
+    /// Started by the first [`Client::recorder`], or by a failed save.
     writer: OnceLock<Writer>,
     transport: Arc<dyn Transport>,
     clock: Arc<dyn Clock>,
@@ -152,25 +152,7 @@ impl Client {
 
     /// Returns the recording methods for a thread that must not block. The first call starts a thread.
     pub fn recorder(&self) -> Recorder {
-        self.writer.get_or_init(|| {
-            let (stored, clock, changes) = (
-                self.stored.clone(),
-                self.clock.clone(),
-                self.changes.clone(),
-            );
-            let refused_calls = self.refused_calls.clone();
-            Writer::spawn(self.queue.clone(), move |should_save| {
-                let mut stored = stored.lock();
-                let now_ms = stored.catch_up(&*clock);
-                if should_save {
-                    // The next pass reports a failure, and retries the save.
-                    _ = stored.save_changes(now_ms);
-                    changes.send_replace(());
-                }
-                drop(stored);
-                refused_calls.report_errors();
-            })
-        });
+        self.start_writer();
         Recorder {
             queue: self.queue.clone(),
             metrics: self.metrics.clone(),
@@ -229,7 +211,7 @@ impl Client {
     /// Returns [`ClientError::QueuedCall`] once if any was refused since the previous `save`. The others
     /// are saved then.
     pub fn save(&self) -> Result<()> {
-        let result = self.update_core(StoredCore::save_changes);
+        let result = self.save_update(|_| {});
         self.refused_calls.report_errors();
         result.and_then(|()| self.refused_calls.take_result())
     }
@@ -240,18 +222,12 @@ impl Client {
     /// Use it for an opt-out. Deleting the store instead would make the user a second client.
     /// After an error this process still collects nothing, and retries the write.
     pub fn disable(&self) -> Result<()> {
-        self.update_core(|stored, now_ms| {
-            stored.core.disable();
-            stored.save_changes(now_ms)
-        })
+        self.save_update(ClientCore::disable)
     }
 
     /// Resumes collection. If the client had a secret in this epoch, measurements wait for the next.
     pub fn enable(&self) -> Result<()> {
-        self.update_core(|stored, now_ms| {
-            stored.core.enable();
-            stored.save_changes(now_ms)
-        })
+        self.save_update(ClientCore::enable)
     }
 
     /// Returns whether collection is enabled, as it is in a new store.
@@ -304,6 +280,44 @@ impl Client {
             progress.last_error = progress.last_error.or(earlier_error);
         }
         progress
+    }
+
+    fn start_writer(&self) {
+        self.writer.get_or_init(|| {
+            let (stored, clock) = (self.stored.clone(), self.clock.clone());
+            let (changes, mut failure_count) = (self.changes.clone(), 0);
+            Writer::spawn(self.queue.clone(), move |should_save| {
+                let mut stored = stored.lock();
+                let now_ms = stored.catch_up(&*clock);
+                if should_save {
+                    // An application that schedules its own passes may run none before it is killed.
+                    match stored.save_changes(now_ms) {
+                        Ok(()) => failure_count = 0,
+                        Err(error) => {
+                            stored.refused_calls.push_save_error(error);
+                            stored.queue.schedule_retry(failure_count);
+                            failure_count = failure_count.saturating_add(1);
+                        }
+                    }
+                    changes.send_replace(());
+                }
+                let refused_calls = stored.refused_calls.clone();
+                drop(stored);
+                refused_calls.report_errors();
+            })
+        });
+    }
+
+    /// Saves the state after `update`. The writer repeats a save that fails.
+    fn save_update(&self, update: impl FnOnce(&mut ClientCore)) -> Result<()> {
+        let result = self.update_core(|stored, now_ms| {
+            update(&mut stored.core);
+            stored.save_changes(now_ms)
+        });
+        result.inspect_err(|_| {
+            self.start_writer();
+            self.queue.schedule_retry(0);
+        })
     }
 
     async fn run_until_done(&self, is_flush: bool) {

@@ -16,6 +16,9 @@ use crate::{ClientError, Clock, Metric, Operation, Recording, Result};
 const BURST_DURATION: Duration = Duration::from_millis(100);
 /// Each write replaces the whole state, and an application may call `add` many times a second.
 const TOTAL_SAVE_DELAY: Duration = Duration::from_secs(5);
+/// The first and the longest wait before a failed save is repeated.
+const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(32);
 /// This many calls end the wait for the rest of a burst.
 const BURST_CALL_COUNT: usize = 1024;
 /// Bounds the memory while the disk hangs.
@@ -95,6 +98,19 @@ impl CallQueue {
         std::mem::take(&mut self.state.lock().calls)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.state.lock().calls.is_empty()
+    }
+
+    /// Has the writer repeat a save that has failed, after a delay that grows with `failure_count`.
+    pub fn schedule_retry(&self, failure_count: u32) {
+        let delay = MIN_RETRY_DELAY.saturating_mul(2_u32.saturating_pow(failure_count));
+        let retry_time = Instant::now() + delay.min(MAX_RETRY_DELAY);
+        let save_time = &mut self.state.lock().save_time;
+        *save_time = Some(save_time.map_or(retry_time, |time| time.min(retry_time)));
+        self.changed.notify_one();
+    }
+
     fn push_call(&self, call: Call) -> Result<()> {
         let save_time = Instant::now()
             + match call.recording.operation {
@@ -141,7 +157,10 @@ impl CallQueue {
 
 impl Writer {
     /// `apply_calls` applies the queue, and saves the state if its argument is true.
-    pub fn spawn(queue: Arc<CallQueue>, apply_calls: impl Fn(bool) + Send + 'static) -> Self {
+    pub fn spawn(
+        queue: Arc<CallQueue>,
+        mut apply_calls: impl FnMut(bool) + Send + 'static,
+    ) -> Self {
         let own_queue = queue.clone();
         let thread = std::thread::spawn(move || {
             loop {

@@ -37,6 +37,11 @@ impl RefusedCalls {
         }
     }
 
+    /// Takes the error of a save in the background, which is repeated.
+    pub fn push_save_error(&self, error: ClientError) {
+        self.0.lock().unreported_errors.push(error.into());
+    }
+
     /// Passes each new error to the handler. That may use the client, so the core must not be locked.
     pub fn report_errors(&self) {
         let mut state = self.0.lock();
@@ -46,7 +51,7 @@ impl RefusedCalls {
         match handler {
             Some(handler) => errors.iter().for_each(|error| handler(error)),
             None => (errors.first().into_iter()).for_each(
-                |error| tracing::warn!(%error, count = errors.len(), "calls were refused"),
+                |error| tracing::warn!(%error, count = errors.len(), "calls were not saved"),
             ),
         }
     }

@@ -29,12 +29,17 @@ impl StoredCore {
 
     /// Returns the next action that is not a save.
     pub fn poll_action(&mut self, clock: &dyn Clock) -> Action {
+        let mut now_ms = self.catch_up(clock);
         loop {
-            let now_ms = self.catch_up(clock);
             match self.core.poll_action(now_ms) {
                 Action::SaveState(state) => {
                     let error = self.store.save_state(&state).err();
                     self.core.finish_save(error, now_ms);
+                    // The core sends only what it has saved, so the calls that arrive during each
+                    // save would block it forever. They wait, and the time must not pass theirs.
+                    if self.queue.is_empty() {
+                        now_ms = self.catch_up(clock);
+                    }
                 }
                 action => return action,
             }

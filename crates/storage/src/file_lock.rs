@@ -34,13 +34,15 @@ pub struct FileLock {
 }
 
 impl FileLock {
-    /// Fails at once if `file` is locked.
+    /// Fails at once, with [`io::ErrorKind::ResourceBusy`], if `file` is locked.
     pub fn acquire(file: File) -> io::Result<Self> {
         register_fork_handlers()?;
         let mut list = lock_list();
         // On Android, `File::try_lock` always fails as unsupported.
         flock(&file, FlockOperation::NonBlockingLockExclusive).map_err(|error| match error {
-            Errno::WOULDBLOCK => io::Error::other("another client is using it"),
+            Errno::WOULDBLOCK => {
+                io::Error::new(io::ErrorKind::ResourceBusy, "another client is using it")
+            }
             error => error.into(),
         })?;
         let id = list.next_id;

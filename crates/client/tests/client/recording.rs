@@ -266,3 +266,58 @@ async fn refused_call_of_a_recorder_does_not_end_a_pass() {
     (0..100).for_each(|_| client.recorder().record("m0", &["a", "b"]).unwrap());
     assert_eq!(client.process_pending().await.acknowledged_count, 1);
 }
+
+/// Calls `add` during each of its writes, as an application does that is faster than its disk.
+#[derive(Clone, Default)]
+struct InterruptedStore {
+    store: CountingStore,
+    recorder: Arc<Mutex<Option<Recorder>>>,
+}
+
+impl StateStore for InterruptedStore {
+    fn load_state(&mut self) -> io::Result<Option<Vec<u8>>> {
+        self.store.load_state()
+    }
+
+    fn save_state(&mut self, state: &[u8]) -> io::Result<()> {
+        assert!(
+            self.store.write_sizes.lock().len() < 100,
+            "the client only saves"
+        );
+        (self.recorder.lock().iter())
+            .for_each(|recorder| recorder.add("searches", &[], 1).unwrap());
+        self.store.save_state(state)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn calls_during_every_save_do_not_block_a_delivery() {
+    let store = InterruptedStore::default();
+    let client = open_counting_client(store.clone());
+    *store.recorder.lock() = Some(client.recorder());
+    client.record("m0", &["a", "b"]).unwrap();
+    assert_eq!(client.process_pending().await.acknowledged_count, 1);
+    store.recorder.lock().take();
+}
+
+#[tokio::test]
+async fn failed_save_is_reported_and_repeated_without_a_pass() {
+    for is_opt_out in [false, true] {
+        let (store, gate) = (CountingStore::default(), Arc::new(Mutex::new(false)));
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let gated_store = GatedStore {
+            store: store.clone(),
+            gate: gate.clone(),
+        };
+        let client =
+            open_counting_client(gated_store).with_error_handler(move |_| _ = sender.send(()));
+        match is_opt_out {
+            true => drop(client.disable().unwrap_err()),
+            false => client.recorder().record("m0", &["a", "b"]).unwrap(),
+        }
+        for _ in 0..2 {
+            receiver.recv_timeout(60 * SECOND).unwrap();
+        }
+        assert!(store.write_sizes.lock().len() >= 2);
+    }
+}
