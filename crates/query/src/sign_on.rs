@@ -15,6 +15,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::tokens::{Identity, Role};
 
+/// Limits the work for a request without a valid token. A subject has at most 255 characters.
+const MAX_COLON_COUNT: usize = 256;
+
 /// The `[operator.proxy]` section.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -52,8 +55,13 @@ impl TrustedProxy {
     /// Returns the user's name if the proxy has sent the request.
     pub fn find_user(&self, headers: &HeaderMap) -> Option<String> {
         let credentials = headers.typed_get::<Authorization<Basic>>()?;
-        let token = BearerToken::new(credentials.password().as_bytes());
-        (self.tokens.contains(&token)).then(|| credentials.username().to_owned())
+        // An OpenID Connect subject can contain colons, and so can a token, so each is a candidate
+        // for the separator.
+        let text = format!("{}:{}", credentials.username(), credentials.password());
+        let is_token = |text: &str| self.tokens.contains(&BearerToken::new(text.as_bytes()));
+        let (index, _) = (text.match_indices(':').take(MAX_COLON_COUNT))
+            .find(|(index, _)| is_token(&text[index + 1..]))?;
+        Some(text[..index].to_owned())
     }
 
     /// Returns the widest role of the groups in `headers`, which must come from the proxy.

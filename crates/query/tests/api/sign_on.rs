@@ -8,7 +8,9 @@ use crate::fixture::*;
 
 const PROXY_TOKEN: &str = "proxy-0123456789abcdef";
 
-async fn start_behind_proxy(groups_header: &str) -> anyhow::Result<(Fixture, impl Sized + use<>)> {
+async fn start_behind_proxy(
+    groups_header: &str,
+) -> anyhow::Result<(Fixture, tempfile::NamedTempFile)> {
     let file = tempfile::NamedTempFile::new()?;
     std::fs::write(&file, PROXY_TOKEN)?;
     let proxy = ProxyConfig {
@@ -82,4 +84,29 @@ async fn another_site_cannot_use_a_session_for_a_change() {
 async fn invalid_header_name_stops_the_start() {
     let error = start_behind_proxy("user groups").await.err().unwrap();
     assert!(error.to_string().contains("operator.proxy.groups_header"));
+}
+
+#[tokio::test]
+async fn user_name_and_token_may_contain_colons() {
+    let (fixture, file) = start_behind_proxy("x-forwarded-groups").await.unwrap();
+    let send_request = async |groups, token| {
+        let request = build_request(&fixture, false, groups);
+        request
+            .basic_auth("f:ldap:alice", Some(token))
+            .send()
+            .await
+            .unwrap()
+    };
+    assert_eq!(send_request("analysts", PROXY_TOKEN).await.status(), 200);
+    assert_problem(
+        send_request("", PROXY_TOKEN).await,
+        403,
+        r#""f:ldap:alice""#,
+    )
+    .await;
+
+    let token = "proxy:0123456789:abcdef";
+    assert_eq!(send_request("analysts", token).await.status(), 401);
+    std::fs::write(&file, token).unwrap();
+    wait_until(async || send_request("analysts", token).await.status() == 200).await;
 }
