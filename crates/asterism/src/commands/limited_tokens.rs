@@ -6,9 +6,11 @@ use clap::{ArgGroup, Args};
 
 use super::DirectoryArgument;
 use super::tokens::RELOAD_DELAY;
+use crate::config::Config;
 use crate::files::{read_file, write_private_file};
+use crate::input::read_toml;
 use crate::operator_client::OperatorClient;
-use crate::setup::layout::find_node_directories;
+use crate::setup::layout::{CONFIG_FILE, find_node_directories};
 use crate::setup::tokens::generate_token;
 use crate::terminal::print_line;
 
@@ -70,9 +72,11 @@ impl TokenName {
             "name is {name:?}, expected at least one character and no whitespace"
         );
         let comment = format!(" # {name}");
-        let mut was_listed = false;
+        let (mut was_listed, mut paths) = (false, Vec::new());
         for directory in find_node_directories(&cluster.directory)? {
-            let path = directory.join(LIMITED_TOKENS_FILE);
+            let config: Config = read_toml(&directory.join(CONFIG_FILE))?;
+            let name = config.operator.map(|operator| operator.limited_tokens_path);
+            let path = directory.join(name.unwrap_or(LIMITED_TOKENS_FILE.into()));
             let old_text = path
                 .exists()
                 .then(|| read_file(&path))
@@ -84,14 +88,16 @@ impl TokenName {
             was_listed |= !replaced_lines.is_empty();
             lines.extend(content.iter().map(|content| format!("{content}{comment}")));
             write_private_file(&path, &(lines.join("\n") + "\n"))?;
+            paths.push(path.display().to_string());
         }
+        let paths = paths.join(", ");
         ensure!(
             was_listed || content.is_some(),
-            "no node-N/{LIMITED_TOKENS_FILE} has a token with the name {name:?}"
+            "none of {paths} has a token with the name {name:?}"
         );
         std::thread::sleep(RELOAD_DELAY);
         eprintln!(
-            "Updated each node-N/{LIMITED_TOKENS_FILE}. Copy it to nodes on other machines; they need no restart."
+            "Updated {paths}. Copy the files of nodes on other machines to them; they need no restart."
         );
         Ok(())
     }

@@ -104,18 +104,34 @@ fn list_shared_files(config: &Config) -> impl Iterator<Item = &Path> {
     let operator_paths = config.operator.iter().flat_map(|operator| {
         let s3 = (operator.archive.as_ref()).and_then(|archive| archive.s3.as_ref());
         let credentials_path = s3.map(|s3| s3.credentials_path.as_path());
-        credentials_path
-            .into_iter()
-            .chain([&*operator.limited_tokens_path])
+        let proxy_path = operator.proxy.as_ref().map(|proxy| &*proxy.tokens_path);
+        (credentials_path.into_iter().chain(proxy_path))
+            .chain([&*operator.admin_tokens_path, &*operator.limited_tokens_path])
+            .chain(operator.read_tokens_path.as_deref())
+    });
+    let collector_paths = config.collector.iter().flat_map(|collector| {
+        let optional_paths = [
+            &collector.ohttp_key_path,
+            &collector.randomness_ca_certificate_path,
+        ];
+        [
+            &collector.signing_key_path,
+            &collector.submitter_tokens_path,
+            &collector.relay_tokens_path,
+        ]
+        .into_iter()
+        .chain(optional_paths.into_iter().flatten())
+        .map(PathBuf::as_path)
     });
     // A path with a directory is the operator's to provide.
     let log_buckets = config.report_log.iter().flat_map(|log| &log.s3);
-    let operator_names = (operator_paths.chain(log_buckets.map(|s3| &*s3.credentials_path)))
+    let configured_names = (operator_paths.chain(collector_paths))
+        .chain(log_buckets.map(|s3| &*s3.credentials_path))
         .filter(|path| path.parent() == Some(Path::new("")));
     SHARED_FILES
         .into_iter()
         .map(Path::new)
-        .chain(operator_names)
+        .chain(configured_names.filter(|name| !SHARED_FILES.map(Path::new).contains(name)))
 }
 
 impl NodeTemplate {

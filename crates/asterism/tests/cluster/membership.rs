@@ -164,6 +164,30 @@ async fn added_node_gets_the_limited_tokens_and_the_credentials_of_the_archive()
 }
 
 #[tokio::test]
+async fn added_node_gets_the_token_files_that_the_configuration_names() {
+    let mut cluster = TestCluster::start("--relays 0 --nodes 1").await;
+    cluster.kill_processes(&["node-1"]).await;
+    let directory = &cluster.directory;
+    let config = directory.read_file("node-1/config.toml");
+    let config = config.replace("limited.tokens", "partners.tokens");
+    let proxy = "[operator.proxy]\ntokens_path = \"proxy.tokens\"\ngroups_header = \"groups\"\n";
+    directory.write_file("node-1/config.toml", &format!("{config}\n{proxy}"));
+    directory.write_file("node-1/proxy.tokens", "proxy-0123456789abcdef");
+    cluster.start_missing_processes().await;
+    let directory = &cluster.directory;
+    let token = directory
+        .run_command("tokens issue analyst --closed-epochs")
+        .await;
+    directory.run_command("node add").await;
+    cluster.start_missing_processes().await;
+    for url in cluster.load_file().operator_urls {
+        let url = format!("{url}/v1/metrics");
+        let get_status_code = async || cluster.get_status_code(&url, token.trim()).await;
+        wait_until_equal(&url, get_status_code, Some(200)).await;
+    }
+}
+
+#[tokio::test]
 async fn recover_removes_only_the_urls_of_the_lost_nodes() {
     let mut cluster = TestCluster::start("--relays 0").await;
     cluster.kill_processes(&["node-2", "node-3"]).await;
