@@ -130,7 +130,8 @@ impl Archive {
 
     /// Returns once the archive holds all of the closed epoch, writing it unless it already does.
     pub async fn store_epoch(&self, source: &EpochSource) -> Result<()> {
-        let mut epoch = source.read_document().await?;
+        // The totals identify the results, so hiding a row must not change them.
+        let mut epoch = source.build_document(source.read_stored_counters().await?);
         if epoch.summary.schedule.is_none() {
             // The manifest then equals that of release 0.3, whose nodes may share the archive.
             epoch.summary.period.clear();

@@ -52,6 +52,8 @@ pub struct SampleMean {
     bounds: Interval,
     /// An upper bound of the squared standard error.
     variance: f64,
+    /// Whether the true mean may be negative, given the range of the numbers and the sampling error.
+    may_be_negative: bool,
 }
 
 impl SampleMean {
@@ -77,7 +79,11 @@ impl SampleMean {
         let client_count = client_count.max(1) as f64;
         let extremes = (bounds.max - range.min).powi(2) + (range.max - bounds.min).powi(2);
         let variance = (variance + extremes / client_count) / client_count;
-        Self { bounds, variance }
+        Self {
+            bounds,
+            variance,
+            may_be_negative: range.min < 0.0 && bounds.min < Z_SCORE * variance.sqrt(),
+        }
     }
 }
 
@@ -95,7 +101,7 @@ pub fn compare_means(
         (numerator * denominator + sign * Z_SCORE * root) / divisor
     };
     let (old, new) = (baseline.bounds, treatment.bounds);
-    let has_ratio = old.min > Z_SCORE * baseline.variance.sqrt() && new.min >= 0.0;
+    let has_ratio = old.min > Z_SCORE * baseline.variance.sqrt() && !treatment.may_be_negative;
     Outcome {
         value,
         baseline: old,
@@ -105,6 +111,7 @@ pub fn compare_means(
             max: new.max - old.min + margin,
         },
         relative_difference: has_ratio.then(|| Interval {
+            // The treatment's true mean is not negative, so neither is the ratio.
             min: solve_ratio(new.min, old.max, -1.0).max(0.0) - 1.0,
             max: solve_ratio(new.max, old.min, 1.0) - 1.0,
         }),

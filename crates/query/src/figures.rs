@@ -80,6 +80,19 @@ impl FigureContext {
         }
     }
 
+    /// Allows for any of the reports of `wider`, which include those of this context.
+    pub fn widen_bounds(&mut self, wider: &Self) {
+        let min = (self.parent_reports).map_or(self.revealed_reports, |own| own.min);
+        self.parent_reports = wider.parent_reports.map(|bounds| Interval {
+            min,
+            max: bounds.max.max(min),
+        });
+        self.is_lower_bound =
+            (self.parent_reports).is_none_or(|own| own.max > self.revealed_reports);
+        (self.is_summed, self.has_exact_rows) = (true, false);
+        self.max_clients = wider.max_clients;
+    }
+
     pub fn compute_figures(&self, counts: Counts) -> Figures {
         Figures {
             counts,

@@ -13,6 +13,7 @@ mod error;
 mod export;
 mod figures;
 mod health;
+pub mod hidden_rows;
 mod histogram;
 mod metrics;
 mod ranking;

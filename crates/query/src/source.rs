@@ -1,6 +1,6 @@
 //! Typed reads of the shards of one epoch.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, UNIX_EPOCH};
@@ -18,6 +18,8 @@ use crate::documents::{
     ShortName,
 };
 use crate::error::QueryError;
+use crate::hidden_rows::{RowPattern, list_hidden_patterns, matches_prefix};
+use crate::scan::count_hidden_reports;
 
 const METADATA_READ_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -104,6 +106,13 @@ impl EpochSource {
             .unwrap_or(&EMPTY_RECORD)
     }
 
+    pub fn list_hidden_patterns(&self, metric_index: u32) -> BTreeSet<RowPattern> {
+        let metric = self.get_metric(metric_index);
+        metric.map_or_else(BTreeSet::new, |metric| {
+            list_hidden_patterns(&self.view, metric)
+        })
+    }
+
     pub fn get_result_digests(&self) -> &[Option<[u8; 32]>] {
         &self.view.epochs[&self.summary.epoch].result_digests
     }
@@ -119,7 +128,8 @@ impl EpochSource {
             )
     }
 
-    pub async fn read_document(&self) -> Result<EpochDocument, QueryError> {
+    /// `counters` are those of this epoch.
+    pub fn build_document(&self, counters: ShardCounters) -> EpochDocument {
         let ShardCounters {
             accepted,
             duplicate,
@@ -128,8 +138,8 @@ impl EpochSource {
             invalid,
             row_count,
             ..
-        } = self.read_counters().await?;
-        Ok(EpochDocument {
+        } = counters;
+        EpochDocument {
             summary: self.summary,
             reports: ReportCounts {
                 accepted,
@@ -139,11 +149,27 @@ impl EpochSource {
                 invalid,
             },
             row_count,
-        })
+        }
+    }
+
+    /// Like [`Self::read_stored_counters`], but the reports of hidden rows count as sealed.
+    pub async fn read_counters(&self) -> Result<ShardCounters, QueryError> {
+        let mut total = self.read_stored_counters().await?;
+        if (self.view.metric_records.values()).all(|record| record.hidden_rows.is_empty()) {
+            return Ok(total);
+        }
+        // The change of the totals would disclose a stored row of a private metric.
+        let sources = Vec::from_iter(self.list_metrics().filter(|source| !source.is_private()));
+        for source in sources {
+            let hidden_count = count_hidden_reports(&source).await?.min(total.counted);
+            total.counted -= hidden_count;
+            total.sealed += hidden_count;
+        }
+        Ok(total)
     }
 
     /// Returns the sum of the counters of all shards.
-    pub async fn read_counters(&self) -> Result<ShardCounters, QueryError> {
+    pub async fn read_stored_counters(&self) -> Result<ShardCounters, QueryError> {
         let mut total = ShardCounters::default();
         for response in self.read_all_shards(ShardQuery::Counters).await? {
             let ShardResponse::Counters(counters) = response else {
@@ -232,10 +258,8 @@ impl MetricSource {
     /// values, or a reader could confirm a guess of a hidden row.
     pub fn may_hide_rows(&self, shown_prefix: Option<&[String]>, depth: usize) -> bool {
         let prefix = shown_prefix.unwrap_or_default();
-        let mut rows = self.get_record().hidden_rows.iter();
-        rows.any(|row| {
-            row.len() <= depth && row.iter().zip(prefix).all(|(left, right)| left == right)
-        })
+        let patterns = self.epoch.list_hidden_patterns(self.metric_index);
+        (patterns.iter()).any(|pattern| pattern.len() <= depth && matches_prefix(pattern, prefix))
     }
 
     /// Whether its counts are of a sample, and nothing about its sealed reports may be shown.
@@ -255,11 +279,19 @@ impl MetricSource {
     }
 
     /// Returns `None` for a private metric, and if the epoch's shards do not count reports per metric.
+    /// The reports of hidden rows count as sealed.
     pub async fn read_reports(&self) -> Result<Option<MetricReports>, QueryError> {
-        match self.is_private() {
-            true => Ok(None),
-            false => self.read_exact_reports().await,
+        if self.is_private() {
+            return Ok(None);
         }
+        let Some(mut reports) = self.read_exact_reports().await? else {
+            return Ok(None);
+        };
+        // The rows are read last, so that `counted` keeps none of their reports in an open epoch.
+        let hidden_count = count_hidden_reports(self).await?.min(reports.counted);
+        reports.counted -= hidden_count;
+        reports.sealed += hidden_count;
+        Ok(Some(reports))
     }
 
     /// Returns whether the shards are known to have no report of the metric.

@@ -3,7 +3,7 @@
 //! Each version is counted and thresholded by itself, so a join only combines published figures. A
 //! client that is updated during an epoch may report both versions, so their clients do not add up.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use asterism_protocol::{Attribute, Metric};
@@ -17,7 +17,11 @@ use crate::source::MetricSource;
 pub struct Version {
     pub metric_index: u32,
     pub metric: Metric,
+    /// The reports that certainly match. A filter has only the values that both versions have.
     pub selection: Selection,
+    /// The reports that may match, if a filter has another value. Any report may have that value, so
+    /// this selection lacks the filter.
+    pub wider_selection: Option<Selection>,
     /// For each of the trend's values, whether it means the same here as in the newest version.
     has_values: Vec<bool>,
 }
@@ -31,7 +35,7 @@ pub struct VersionPoint<'a> {
 }
 
 /// Returns the metric of `source`, and then each earlier version that `scope` permits and that has the
-/// attributes and values of `selection`.
+/// attributes of `selection`.
 pub fn list_versions(
     source: &MetricSource,
     scope: &TokenScope,
@@ -50,7 +54,7 @@ pub fn list_versions(
         .filter(|predecessor| scope.check_metric(predecessor.metric().name()).is_ok())
         .filter_map(|predecessor| {
             let metric = predecessor.metric().clone();
-            let own_selection = convert_selection(selection, newest, &metric)?;
+            let (own_selection, wider_selection) = convert_selection(selection, newest, &metric)?;
             let attributes = [
                 &newest.attributes()[selection.depth - 1],
                 &metric.attributes()[own_selection.depth - 1],
@@ -62,6 +66,7 @@ pub fn list_versions(
                     .map(|value| is_common_value(attributes, value)))
                 .collect(),
                 selection: own_selection,
+                wider_selection,
                 metric,
             })
         });
@@ -69,29 +74,59 @@ pub fn list_versions(
         metric_index: source.metric_index,
         metric: newest.clone(),
         selection: selection.clone(),
+        wider_selection: None,
         has_values: vec![true; values.len()],
     };
     [own_version].into_iter().chain(earlier_versions).collect()
 }
 
-/// Attributes are matched by name, so their order may differ.
-fn convert_selection(selection: &Selection, from: &Metric, to: &Metric) -> Option<Selection> {
-    let convert_depth = |depth: usize, values: &BTreeSet<String>| {
+/// Returns [`Version::selection`] and [`Version::wider_selection`]. Attributes are matched by name, so
+/// their order may differ.
+fn convert_selection(
+    selection: &Selection,
+    from: &Metric,
+    to: &Metric,
+) -> Option<(Selection, Option<Selection>)> {
+    let convert_depth = |depth: usize| {
         let attribute = &from.attributes()[depth - 1];
         let index = (to.attributes().iter()).position(|other| other.name == attribute.name)?;
-        let attributes = [attribute, &to.attributes()[index]];
-        let [buckets, other_buckets] =
-            attributes.map(|each| each.is_numeric().then(|| each.list_labels()));
-        let has_values = values
-            .iter()
-            .all(|value| is_common_value(attributes, value));
-        (buckets == other_buckets && has_values).then_some(index + 1)
+        has_same_buckets([attribute, &to.attributes()[index]]).then_some(index + 1)
     };
-    selection.convert_depths(convert_depth)
+    let mut certain = Selection {
+        prefix: Vec::new(),
+        depth: convert_depth(selection.depth)?,
+        filters: BTreeMap::new(),
+    };
+    let mut wider = certain.clone();
+    let prefix_filters = (1..).zip(selection.prefix.iter().map(|value| [value.clone()].into()));
+    for (depth, mut values) in prefix_filters.chain(selection.filters.clone()) {
+        let own_depth = convert_depth(depth)?;
+        let attributes = [
+            &from.attributes()[depth - 1],
+            &to.attributes()[own_depth - 1],
+        ];
+        let value_count = values.len();
+        values.retain(|value| is_common_value(attributes, value));
+        if values.len() == value_count {
+            wider.filters.insert(own_depth, values.clone());
+        }
+        certain.filters.insert(own_depth, values);
+    }
+    certain.extend_prefix();
+    wider.extend_prefix();
+    let wider = (wider != certain).then_some(wider);
+    Some((certain, wider))
 }
 
-/// A fallback stands for all unlisted values, so it is common only if both list the same others.
-fn is_common_value(attributes: [&Attribute; 2], value: &str) -> bool {
+/// Returns true also if neither attribute is numeric.
+fn has_same_buckets(attributes: [&Attribute; 2]) -> bool {
+    let [first, second] = attributes.map(|each| each.is_numeric().then(|| each.list_labels()));
+    first == second
+}
+
+/// Returns whether `value` means the same in both attributes. A fallback stands for all unlisted values,
+/// so it is common only if both list the same others.
+pub fn is_common_value(attributes: [&Attribute; 2], value: &str) -> bool {
     let [first, second] = attributes.map(|attribute| {
         let labels = attribute.values.as_deref();
         let can_report = labels.map_or(value.len() <= attribute.max_bytes.into(), |labels| {
@@ -109,11 +144,15 @@ pub fn join_points(mut parts: Vec<VersionPoint<'_>>) -> TrendPoint {
         part.point.absence != Absence::NotCollected && part.report_counts != Some(0..=0)
     };
     let own_point = parts[0].point.clone();
+    let is_collected = |part: &&VersionPoint<'_>| part.point.absence != Absence::NotCollected;
+    if !parts.iter().any(has_reports) {
+        return (parts.iter().find(is_collected)).map_or(own_point, |part| part.point.clone());
+    }
     parts.retain(has_reports);
-    match &parts[..] {
-        [] => return own_point,
-        [part] if !part.version.has_values.contains(&false) => return part.point.clone(),
-        _ => {}
+    if let [part] = &parts[..]
+        && !part.version.has_values.contains(&false)
+    {
+        return part.point.clone();
     }
     let counts = Vec::from_iter((0..own_point.counts.len()).map(|index| {
         Some(TrendFigures {
@@ -168,6 +207,13 @@ fn join_figures(parts: &[VersionPoint<'_>], index: usize) -> Option<Figures> {
     Some(joined)
 }
 
+impl Version {
+    /// The listed attribute.
+    pub fn attribute(&self) -> &Attribute {
+        &self.metric.attributes()[self.selection.depth - 1]
+    }
+}
+
 impl VersionPoint<'_> {
     fn bound_unpublished_clients(&self, index: usize) -> ClientBounds {
         let is_below_threshold =
@@ -195,10 +241,7 @@ fn join_shares(
         (counts.start() == counts.end()).then(|| *counts.start() as f64)
     };
     let Some(weights) = parts.iter().map(get_weight).collect::<Option<Vec<_>>>() else {
-        return shares.into_iter().reduce(|left, right| Interval {
-            min: left.min.min(right.min),
-            max: left.max.max(right.max),
-        });
+        return shares.into_iter().reduce(Interval::join);
     };
     let compute_mean = |get_bound: fn(&Interval) -> f64| {
         let terms = (shares.iter().zip(&weights)).map(|(share, weight)| get_bound(share) * weight);
@@ -225,6 +268,7 @@ mod tests {
                 depth: 1,
                 filters: Default::default(),
             },
+            wider_selection: None,
             has_values: vec![true],
         }
     }

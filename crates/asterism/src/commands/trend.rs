@@ -2,7 +2,7 @@
 
 use anyhow::{Result, bail, ensure};
 use asterism_protocol::Epoch;
-use asterism_query::documents::{EpochList, Trend, ValuesPage};
+use asterism_query::documents::{Absence, EpochList, MetricList, Trend, ValueList};
 use clap::Args;
 
 use super::DirectoryArgument;
@@ -112,7 +112,12 @@ impl Arguments {
         let list: EpochList = client.get_json("/v1/epochs", &[]).await?;
         let epochs = list.epochs.iter().rev().map(|summary| summary.epoch);
         let earlier_epochs = epochs.filter(|&epoch| epoch.precedes(last_epoch));
-        let resource = self.attribute.as_ref().map_or("values", |_| "breakdown");
+        let metrics: MetricList = client.get_json("/v1/metrics", &[]).await?;
+        let annotations = metrics.annotations.get(self.selection.metric_name());
+        let resource = match annotations.is_some_and(|own| own.supersedes.is_some()) {
+            true => "trend-values",
+            false => self.attribute.as_ref().map_or("values", |_| "breakdown"),
+        };
         let mut query = self.build_query();
         query.push(("limit", DEFAULT_VALUE_COUNT.to_string()));
         for epoch in [last_epoch]
@@ -121,7 +126,7 @@ impl Arguments {
             .take(self.epoch_count)
         {
             let path = self.selection.build_path(epoch, resource);
-            let page: ValuesPage = client.get_json(&path, &query).await?;
+            let page: ValueList = client.get_json(&path, &query).await?;
             if !page.values.is_empty() {
                 return Ok(page.values.into_iter().map(|row| row.value).collect());
             }
@@ -149,6 +154,12 @@ fn append_trend(trend: &mut Trend, other: Trend) -> Result<()> {
     for (point, other) in trend.points.iter_mut().zip(other.points) {
         point.counts.extend(other.counts);
         point.is_lower_bound |= other.is_lower_bound;
+        // An earlier version may lack one value's label, and these two must hold for every value.
+        if point.absence != other.absence {
+            point.absence = Absence::Unknown;
+        }
+        let shares = point.unpublished_share.zip(other.unpublished_share);
+        point.unpublished_share = shares.map(|(left, right)| left.join(right));
     }
     Ok(())
 }
@@ -252,6 +263,7 @@ fn print_trend(trend: &Trend) -> Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use asterism_query::documents::Interval;
     use serde_json::json;
 
     use super::*;
@@ -262,6 +274,30 @@ mod tests {
             "start_ms": 0, "end_ms": 0, "close_ms": 0, "counts": [null],
         });
         serde_json::from_value(json!({"values": ["a"], "points": [point]})).unwrap()
+    }
+
+    #[test]
+    fn merged_absence_and_unpublished_share_hold_for_every_value() {
+        let create_response = |(absence, max_share): (Absence, Option<f64>)| {
+            let mut trend = create_trend("closed", false);
+            trend.points[0].absence = absence;
+            trend.points[0].unpublished_share = max_share.map(|max| Interval { min: 0.0, max });
+            trend
+        };
+        let [narrow, wide] = [0.0, 0.25].map(|max| (Absence::BelowThreshold, Some(max)));
+        let unknown = (Absence::Unknown, None);
+        for (first, second, expected) in [
+            (narrow, unknown, unknown),
+            (unknown, narrow, unknown),
+            (narrow, wide, wide),
+            (wide, narrow, wide),
+        ] {
+            let mut trend = create_response(first);
+            append_trend(&mut trend, create_response(second)).unwrap();
+            let point = &trend.points[0];
+            let max_share = point.unpublished_share.map(|share| share.max);
+            assert_eq!((point.absence, max_share), expected);
+        }
     }
 
     #[test]

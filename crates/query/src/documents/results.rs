@@ -76,6 +76,16 @@ pub struct Interval<T = f64> {
     pub max: T,
 }
 
+impl Interval {
+    /// Returns the smallest interval that contains both.
+    pub fn join(self, other: Self) -> Self {
+        Self {
+            min: self.min.min(other.min),
+            max: self.max.max(other.max),
+        }
+    }
+}
+
 /// What is known about a value that is not published.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
@@ -195,7 +205,7 @@ pub struct Matching {
 /// The declaration that lets rows add up.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Constancy {
-    /// The constant attributes that the rows are summed over.
+    /// The constant attributes that the rows are summed over, or with `is_contradicted` those that vary.
     pub attributes: Vec<String>,
     /// True if the counts prove that clients have varied one. The bounds then ignore the declaration.
     pub is_contradicted: bool,
@@ -264,6 +274,20 @@ pub struct Trend {
     /// True for a differentially private metric, whose counts are those of a sample.
     #[serde(default)]
     pub is_sampled: bool,
+}
+
+/// The response to `trend-values`. It also reads the values of a [`ValuesPage`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct ValueList {
+    /// The most common first.
+    pub values: Vec<ListedValue>,
+}
+
+/// A published value, without its figures.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct ListedValue {
+    /// The value.
+    pub value: String,
 }
 
 /// The counts of the requested values in one epoch.

@@ -8,6 +8,7 @@ use super::RowEncoder;
 use crate::error::QueryError;
 use crate::figures::FigureContext;
 use crate::ranking::{Cursor, Search, Selection, Snapshot};
+use crate::source::MetricSource;
 
 /// Each page costs one pass over the counts of the ranking.
 const PAGE_VALUE_COUNT: usize = 100_000;
@@ -25,6 +26,17 @@ impl Breakdown {
         let Selection { prefix, depth, .. } = &self.selection;
         columns.truncate(*depth);
         columns.drain(prefix.len()..depth - 1);
+    }
+
+    /// Returns, for example, `channel=beta&channel=nightly`. The encoding is that of a URL's query,
+    /// whose characters need no escaping in any format.
+    pub fn format_filters(&self, source: &MetricSource) -> String {
+        let mut query = form_urlencoded::Serializer::new(String::new());
+        for (depth, values) in &self.selection.filters {
+            let name = &source.metric().attributes()[depth - 1].name;
+            query.extend_pairs(values.iter().map(|value| (name, value)));
+        }
+        query.finish()
     }
 
     /// Writes one row per value, by descending `clients`. Its `depth` is that of the summed rows.

@@ -35,12 +35,9 @@ pub struct Column {
 }
 
 /// New columns go last, because programs may read CSV by index.
-pub fn list_columns(
-    source: &MetricSource,
-    options: &ExportOptions,
-    breakdown: Option<&FigureContext>,
-) -> Vec<Column> {
+pub fn list_columns(source: &MetricSource, options: &ExportOptions) -> Vec<Column> {
     use Cell::*;
+    let breakdown = (options.breakdown.as_ref()).map(|breakdown| &breakdown.context);
     let (is_private, has_labels) = (source.is_private(), options.has_label_columns);
     let mut columns = Vec::new();
     let mut add = |name, read_cell| columns.push(Column { name, read_cell });
@@ -100,6 +97,9 @@ pub fn list_columns(
             });
             add("measured_end", |_, labels| Timestamp(&labels.measured_end));
         }
+    }
+    if (options.breakdown.as_ref()).is_some_and(|own| !own.selection.filters.is_empty()) {
+        add("filters", |_, labels| Text(&labels.filters));
     }
     columns
 }

@@ -17,6 +17,8 @@ pub struct Labels {
     has_aggregate: bool,
     /// The accepted reports of the metric. `None` until they are read, and if they are not available.
     pub metric_reports: Option<u64>,
+    /// The filters of a breakdown, if it has any.
+    pub filters: String,
 }
 
 pub struct Timestamp {
@@ -43,6 +45,7 @@ impl Labels {
             epoch_start: create_timestamp(summary.start_ms),
             epoch_end: create_timestamp(summary.end_ms),
             metric_reports: None,
+            filters: String::new(),
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod breakdown;
 mod columns;
+mod file_name;
 mod labels;
 mod parquet;
 mod text;
@@ -21,6 +22,7 @@ use tokio::sync::mpsc;
 
 pub use self::breakdown::Breakdown;
 use self::columns::{BucketRange, Column, Row, list_columns};
+pub use self::file_name::format_file_name;
 pub use self::labels::Labels;
 use self::parquet::ParquetEncoder;
 use self::text::{CsvEncoder, JsonlEncoder};
@@ -184,16 +186,15 @@ fn write_file(
     options: &ExportOptions,
     mut output: ChunkWriter,
 ) -> Result<(), QueryError> {
-    let context = options
-        .breakdown
-        .as_ref()
-        .map(|breakdown| &breakdown.context);
-    let columns = list_columns(source, options, context);
+    let columns = list_columns(source, options);
     let mut attribute_names = name_attribute_columns(source, &columns);
     if let Some(breakdown) = &options.breakdown {
         breakdown.remove_unused_columns(&mut attribute_names);
     }
     let mut labels = Labels::new(source);
+    if let Some(breakdown) = &options.breakdown {
+        labels.filters = breakdown.format_filters(source);
+    }
     if options.has_label_columns {
         let reports = futures::executor::block_on(source.read_reports())?;
         labels.metric_reports = reports.map(|reports| reports.accepted);

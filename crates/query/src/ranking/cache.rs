@@ -4,7 +4,7 @@
 //! not closed answers only requests that arrived before its scan started, requests that continue
 //! from its cursor, and requests that explicitly accept older counts.
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -13,28 +13,32 @@ use asterism_protocol::Epoch;
 use parking_lot::Mutex;
 use tokio::sync::Mutex as AsyncMutex;
 
+use super::constancy::has_varying_clients;
+use super::cursor::compute_digest;
 use super::row_sum::DepthSet;
 use super::snapshot::ScanRequest;
+use super::snapshot_store::SnapshotStore;
 use super::{Selection, Snapshot, SnapshotVersion};
 use crate::documents::EpochSummary;
 use crate::error::QueryError;
 use crate::scan::ScanPool;
 use crate::source::MetricSource;
 
-const MAX_SNAPSHOT_COUNT: usize = 1024;
 const PROVISIONAL_SNAPSHOT_LIFETIME: Duration = Duration::from_secs(600);
 
 pub struct RankingCache {
     capacity_bytes: usize,
-    /// Least recently used first.
-    snapshots: Mutex<VecDeque<(CacheKey, Arc<Snapshot>)>>,
+    snapshots: Mutex<SnapshotStore<CacheKey>>,
+    /// The results of [`has_varying_clients`] in closed epochs, by depth.
+    contradictions: Mutex<HashMap<(ResultsKey, usize), bool>>,
     /// Lets concurrent requests for one key share a scan.
     scan_locks: Mutex<HashMap<CacheKey, Weak<AsyncMutex<()>>>>,
     pub scan_pool: ScanPool,
 }
 
-#[derive(Clone, PartialEq, Eq, Hash)]
-struct CacheKey {
+/// Identifies the stored rows of a metric.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct ResultsKey {
     epoch: Epoch,
     generation: u32,
     /// It can become true after the close.
@@ -43,10 +47,15 @@ struct CacheKey {
     restored_shard_count: Option<u16>,
     lost_shard_count: u16,
     metric_index: u32,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct CacheKey {
+    results: ResultsKey,
     selection: Selection,
     /// An operator can change both at any time.
     constants: DepthSet,
-    hidden_rows: BTreeSet<Vec<String>>,
+    hidden_rows_digest: [u8; 32],
 }
 
 /// Which older snapshots a request accepts.
@@ -61,7 +70,8 @@ impl RankingCache {
     pub fn new(capacity_bytes: usize) -> Self {
         Self {
             capacity_bytes,
-            snapshots: Mutex::default(),
+            snapshots: Mutex::new(SnapshotStore::new()),
+            contradictions: Mutex::default(),
             scan_locks: Mutex::default(),
             scan_pool: ScanPool::default(),
         }
@@ -92,16 +102,21 @@ impl RankingCache {
             ..
         } = source.epoch.summary;
         let constants = source.list_constant_depths().collect();
-        let keys = Vec::from_iter(selections.iter().map(|selection| CacheKey {
+        let results = ResultsKey {
             epoch,
             generation: source.epoch.generation,
             is_incomplete,
             restored_shard_count: source.epoch.restored_shard_count,
             lost_shard_count: source.epoch.lost_shard_count,
             metric_index: source.metric_index,
+        };
+        let hidden_rows_digest =
+            compute_digest(&source.epoch.list_hidden_patterns(source.metric_index));
+        let keys = Vec::from_iter(selections.iter().map(|selection| CacheKey {
+            results,
             selection: selection.clone(),
             constants,
-            hidden_rows: source.get_record().hidden_rows.clone(),
+            hidden_rows_digest,
         }));
         let has_version = |snapshot: &Snapshot| Some(snapshot.version()) == freshness.version;
         let is_fresh = |snapshot: &Snapshot| {
@@ -124,15 +139,21 @@ impl RankingCache {
         let (cache, source) = (self.clone(), source.clone());
         let scan = move || {
             let _scan_guard = scan_guard;
-            let snapshots = Snapshot::build(ScanRequest {
+            let request = ScanRequest {
                 source: &source,
                 selections: &selections,
                 constants,
                 max_bytes: cache.capacity_bytes,
-            })?;
+            };
+            let snapshots =
+                Snapshot::build(request, |depth| cache.is_varying(&source, results, depth))?;
             let snapshots = Vec::from_iter(snapshots.into_iter().map(Arc::new));
             for (key, snapshot) in keys.into_iter().zip(&snapshots) {
-                cache.insert_snapshot(key, snapshot.clone());
+                (cache.snapshots.lock()).insert_snapshot(
+                    key,
+                    snapshot.clone(),
+                    cache.capacity_bytes,
+                );
             }
             Ok(snapshots)
         };
@@ -141,40 +162,34 @@ impl RankingCache {
 
     /// Removes the snapshots of expired epochs, and old provisional ones.
     pub fn remove_expired_snapshots(&self, view: &ClusterView) {
-        self.snapshots.lock().retain(|(key, snapshot)| {
+        self.snapshots.lock().retain_snapshots(|snapshot| {
             let is_recent = snapshot.scan_start.elapsed() < PROVISIONAL_SNAPSHOT_LIFETIME;
-            view.epochs.contains_key(&key.epoch) && (snapshot.is_final() || is_recent)
+            view.epochs.contains_key(&snapshot.summary.epoch) && (snapshot.is_final() || is_recent)
         });
+        (self.contradictions.lock()).retain(|(key, _), _| view.epochs.contains_key(&key.epoch));
     }
 
-    /// Returns the newest acceptable snapshot of `key`, and marks it as used.
     fn find_snapshot(
         &self,
         key: &CacheKey,
         is_acceptable: impl Fn(&Snapshot) -> bool,
     ) -> Option<Arc<Snapshot>> {
-        let mut snapshots = self.snapshots.lock();
-        let index = (0..snapshots.len())
-            .filter(|&index| snapshots[index].0 == *key && is_acceptable(&snapshots[index].1))
-            .max_by_key(|&index| snapshots[index].1.scan_start)?;
-        let (key, snapshot) = snapshots.remove(index)?;
-        snapshots.push_back((key, snapshot.clone()));
-        Some(snapshot)
+        self.snapshots.lock().find_snapshot(key, is_acceptable)
     }
 
-    fn insert_snapshot(&self, key: CacheKey, snapshot: Arc<Snapshot>) {
-        let mut snapshots = self.snapshots.lock();
-        snapshots.retain(|other| other.0 != key || other.1.version() != snapshot.version());
-        snapshots.push_back((key, snapshot));
-        let mut size_bytes: usize = snapshots
-            .iter()
-            .map(|(_, other)| other.ranking.size_bytes())
-            .sum();
-        while (size_bytes > self.capacity_bytes || snapshots.len() > MAX_SNAPSHOT_COUNT)
-            && let Some((_, evicted)) = snapshots.pop_front()
-        {
-            size_bytes -= evicted.ranking.size_bytes();
+    /// The check scans two depths of the whole metric, so all selections share its result.
+    fn is_varying(
+        &self,
+        source: &MetricSource,
+        results: ResultsKey,
+        depth: usize,
+    ) -> Result<bool, QueryError> {
+        if let Some(&is_varying) = self.contradictions.lock().get(&(results, depth)) {
+            return Ok(is_varying);
         }
+        let is_varying = has_varying_clients(source, depth)?;
+        (self.contradictions.lock()).insert((results, depth), is_varying);
+        Ok(is_varying)
     }
 
     fn get_scan_lock(&self, key: &CacheKey) -> Arc<AsyncMutex<()>> {

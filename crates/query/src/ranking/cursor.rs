@@ -37,7 +37,8 @@ impl SnapshotVersion {
     }
 }
 
-fn compute_digest(value: &impl Serialize) -> [u8; 4] {
+/// Returns the first `N` bytes of a SHA-256 hash.
+pub(super) fn compute_digest<const N: usize>(value: &impl Serialize) -> [u8; N] {
     let encoded = postcard::to_stdvec(value).expect("integers and strings are serializable");
     *digest(&SHA256, &encoded)
         .as_ref()

@@ -6,6 +6,7 @@
 mod block;
 mod builder;
 mod cache;
+mod constancy;
 mod cursor;
 mod group;
 mod population;
@@ -14,6 +15,7 @@ mod row_sum;
 mod search;
 mod selection;
 mod snapshot;
+mod snapshot_store;
 
 use std::cmp::Reverse;
 

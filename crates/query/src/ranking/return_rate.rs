@@ -7,6 +7,7 @@ use crate::documents::{ClientBounds, Interval, ReturnRate};
 use crate::ranking::Selection;
 use crate::scan::sum_rows;
 use crate::source::{EpochSource, MetricSource};
+use crate::versions::is_common_value;
 
 /// Compares `returned_clients` with the clients of the metric's `population` in the measured epoch.
 /// Returns `None` if those are unknown for `selection`, or if `scope` does not permit them. It blocks.
@@ -24,12 +25,20 @@ pub fn read_return_rate(
     let Selection {
         prefix, filters, ..
     } = selection;
-    let [own, other] = [source, &population].map(|source| {
-        let attributes = source.metric().attributes().iter().take(prefix.len());
-        Vec::from_iter(attributes.map(|attribute| &attribute.name))
+    // A fallback covers other clients if the other labels differ.
+    let has_same_prefix = prefix.iter().enumerate().all(|(index, value)| {
+        let own = &source.metric().attributes()[index];
+        (population.metric().attributes().get(index)).is_some_and(|other| {
+            own.name == other.name
+                && is_common_value([own, other], value)
+                && own.is_numeric() == other.is_numeric()
+        })
     });
     let is_incomplete = |epoch: &EpochSource| epoch.summary.is_incomplete;
-    if own != other || !filters.is_empty() || is_incomplete(&epoch) || is_incomplete(&source.epoch)
+    if !has_same_prefix
+        || !filters.is_empty()
+        || is_incomplete(&epoch)
+        || is_incomplete(&source.epoch)
     {
         return None;
     }

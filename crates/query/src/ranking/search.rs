@@ -12,6 +12,11 @@ impl Search {
         Self(Finder::new(&folded).into_owned())
     }
 
+    /// The term in its folded form.
+    pub fn term(&self) -> &str {
+        str::from_utf8(self.0.needle()).expect("fold_text writes UTF-8")
+    }
+
     /// `buffer` is scratch space.
     pub fn matches_value(&self, value: &[u8], buffer: &mut Vec<u8>) -> bool {
         fold_text(value, buffer);

@@ -41,24 +41,6 @@ impl Selection {
         selection
     }
 
-    /// Returns the selection in another metric. `convert_depth` gets each used depth with its permitted
-    /// values, which are empty for the listed attribute, and returns that attribute's depth there.
-    pub fn convert_depths(
-        &self,
-        convert_depth: impl Fn(usize, &BTreeSet<String>) -> Option<usize>,
-    ) -> Option<Self> {
-        let prefix_filters = (1..).zip(self.prefix.iter().map(|value| [value.clone()].into()));
-        let filters = (prefix_filters.chain(self.filters.clone()))
-            .map(|(depth, values)| Some((convert_depth(depth, &values)?, values)));
-        let mut converted = Self {
-            prefix: Vec::new(),
-            depth: convert_depth(self.depth, &BTreeSet::new())?,
-            filters: filters.collect::<Option<_>>()?,
-        };
-        converted.extend_prefix();
-        Some(converted)
-    }
-
     /// Moves the filters that continue the prefix into it, because a prefix has a row with exact counts.
     pub fn extend_prefix(&mut self) {
         while self.prefix.len() + 1 < self.depth

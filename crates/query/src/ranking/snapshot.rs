@@ -14,8 +14,7 @@ use super::{Ranking, RowSum, Selection, SnapshotVersion};
 use crate::TokenScope;
 use crate::delta_barrier::wait_for_ancestors;
 use crate::documents::{
-    Absence, ClientBounds, Constancy, Counts, EpochSummary, Figures, Finality, Matching,
-    MetricReports,
+    Absence, ClientBounds, Constancy, Counts, EpochSummary, Figures, Matching, MetricReports,
 };
 use crate::error::QueryError;
 use crate::figures::FigureContext;
@@ -65,41 +64,49 @@ struct ScanResult<'a> {
 }
 
 impl Snapshot {
-    /// Returns a snapshot for each selection of `request`.
-    pub(super) fn build(request: ScanRequest<'_>) -> Result<Vec<Self>, QueryError> {
-        let snapshots = Self::scan(request)?.into_iter();
-        snapshots.map(|own| own.check_constancy(request)).collect()
-    }
-
-    /// Scans again without the constant attributes, if the counts contradict them.
-    fn check_constancy(mut self, request: ScanRequest<'_>) -> Result<Self, QueryError> {
-        let metric = request.source.metric();
-        let depths = self.selection.prefix.len() + 1..=self.selection.get_row_depth();
-        let attributes = Vec::from_iter(
-            (depths.filter(|&depth| request.constants.contains(depth)))
-                .map(|depth| metric.attributes()[depth - 1].name.clone()),
-        );
-        if attributes.is_empty() || metric.mode() != Mode::AllValues {
-            return Ok(self);
+    /// Returns a snapshot for each selection of `request`. `is_varying` returns whether the counts of a
+    /// closed epoch show that a client has reported two values at a depth.
+    pub(super) fn build(
+        mut request: ScanRequest<'_>,
+        is_varying: impl Fn(usize) -> Result<bool, QueryError>,
+    ) -> Result<Vec<Self>, QueryError> {
+        let (metric, summary) = (request.source.metric(), request.source.epoch.summary);
+        let is_summed_over = |selection: &Selection, depth| {
+            selection.prefix.len() < depth && depth <= selection.get_row_depth()
+        };
+        let depths = Vec::from_iter((1..=metric.attributes().len()).filter(|&depth| {
+            metric.mode() == Mode::AllValues
+                && request.constants.contains(depth)
+                && (request.selections.iter()).any(|own| is_summed_over(own, depth))
+        }));
+        let mut varying_depths = Vec::new();
+        for &depth in &depths {
+            // Before the close, a child can lead its parent.
+            if summary.state == EpochState::Closed && is_varying(depth)? {
+                varying_depths.push(depth);
+            }
         }
-        // Rows without a common client cannot have more clients than the row or bound that covers them.
-        let min_clients = (self.ranking.total.min_clients).max(self.population_rows.min_clients);
-        let is_contradicted = self.summary.finality() != Finality::Incomplete
-            && self.is_final()
-            && (self.context.max_clients).is_some_and(|max| min_clients > max);
+        let is_contradicted = !varying_depths.is_empty();
         if is_contradicted {
-            let mut snapshots = Self::scan(ScanRequest {
-                selections: std::slice::from_ref(&self.selection),
-                constants: DepthSet::default(),
-                ..request
-            })?;
-            self = snapshots.remove(0);
+            request.constants = DepthSet::default();
         }
-        self.constancy = Some(Constancy {
-            attributes,
+        let depths = if is_contradicted {
+            varying_depths
+        } else {
+            depths
+        };
+        let get_name = |&depth: &usize| metric.attributes()[depth - 1].name.clone();
+        let constancy = Constancy {
+            attributes: depths.iter().map(get_name).collect(),
             is_contradicted,
-        });
-        Ok(self)
+        };
+        // In an incomplete epoch the parent may have lost the clients instead, so nothing is proven.
+        let is_shown = !(depths.is_empty() || (is_contradicted && summary.is_incomplete));
+        let mut snapshots = Self::scan(request)?;
+        for snapshot in &mut snapshots {
+            snapshot.constancy = is_shown.then(|| constancy.clone());
+        }
+        Ok(snapshots)
     }
 
     fn scan(request: ScanRequest<'_>) -> Result<Vec<Self>, QueryError> {

@@ -15,13 +15,11 @@ use super::parameters::{Parameters, build_bad_request, validate_prefix};
 use super::selection::take_selection;
 use super::values::take_search;
 use crate::TokenScope;
-use crate::export::{Breakdown, ExportFormat, ExportOptions, Labels, start_export};
-use crate::ranking::{Freshness, Selection};
+use crate::export::{
+    Breakdown, ExportFormat, ExportOptions, Labels, format_file_name, start_export,
+};
+use crate::ranking::Freshness;
 use crate::source::MetricSource;
-
-/// With the longest metric name, a file name then stays below the usual limit of 255 bytes.
-const MAX_FILE_NAME_PREFIX_BYTES: usize = 30;
-const MAX_FILE_NAME_ATTRIBUTE_BYTES: usize = 24;
 
 pub async fn get_export(
     State(services): ServiceState,
@@ -85,16 +83,9 @@ pub async fn get_export(
         });
     }
     let labels = Labels::new(&source).list_entries("asterism-");
-    let finality = summary.finality();
-    // The syntax of metric names has no character that needs quoting.
     let disposition = format!(
-        "attachment; filename=\"{}-{}-{finality}{}.{}\"",
-        source.metric().name(),
-        summary.format_file_name(),
-        (options.breakdown.as_ref()).map_or_else(String::new, |breakdown| format_file_name_suffix(
-            &source, breakdown
-        )),
-        options.format.extension()
+        "attachment; filename=\"{}\"",
+        format_file_name(&source, &options)
     );
     let headers = [
         ("content-type", options.format.content_type()),
@@ -108,33 +99,6 @@ pub async fn get_export(
         .chain(chunks)
         .inspect_err(|error| tracing::warn!(%error, "aborted an export"));
     Ok((headers, AppendHeaders(labels), Body::from_stream(chunks)).into_response())
-}
-
-/// Returns, for example, `-old-by-locale-lower-bounds`.
-fn format_file_name_suffix(source: &MetricSource, breakdown: &Breakdown) -> String {
-    let Selection {
-        prefix,
-        depth,
-        filters,
-    } = &breakdown.selection;
-    // Clients choose the values, so only characters that are safe in a header and a path remain.
-    let words = prefix
-        .iter()
-        .flat_map(|value| value.split(|character: char| !character.is_ascii_alphanumeric()));
-    let mut suffix: String = words
-        .filter(|word| !word.is_empty())
-        .flat_map(|word| ["-", word])
-        .collect();
-    suffix.truncate(MAX_FILE_NAME_PREFIX_BYTES);
-    let attribute = &source.metric().attributes()[depth - 1].name;
-    suffix += &format!("-by-{attribute:.MAX_FILE_NAME_ATTRIBUTE_BYTES$}");
-    if breakdown.search.is_some() || !filters.is_empty() {
-        suffix += "-filtered";
-    }
-    if breakdown.context.is_lower_bound {
-        suffix += "-lower-bounds";
-    }
-    suffix
 }
 
 fn take_options(

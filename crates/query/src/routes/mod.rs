@@ -13,6 +13,7 @@ mod selection;
 mod series;
 mod status;
 mod trend;
+mod trend_values;
 mod values;
 
 use std::sync::Arc;

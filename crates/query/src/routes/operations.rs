@@ -7,7 +7,7 @@ use axum::http::Method;
 use serde_json::Value;
 
 use super::openapi::{Operation, Parameter, describe_operations};
-use super::{admin, compare, export, hidden_rows, series, status, trend, values};
+use super::{admin, compare, export, hidden_rows, series, status, trend, trend_values, values};
 use crate::documents::*;
 use crate::{ExportFormat, TokenScope};
 
@@ -76,7 +76,7 @@ pub fn list_scoped_operations() -> Vec<Operation> {
     operations
 }
 
-fn list_result_operations() -> [Operation; 7] {
+fn list_result_operations() -> [Operation; 8] {
     let build_path = |suffix| format!("/v1/epochs/{{epoch}}/metrics/{{name}}{suffix}");
     let formats = [
         ExportFormat::Jsonl,
@@ -125,6 +125,20 @@ fn list_result_operations() -> [Operation; 7] {
             Parameter::new::<bool>("allow_unavailable", "Permits epochs that cannot be read"),
         ])
         .with_json_output::<Trend>(),
+        Operation::new(
+            Method::GET,
+            build_path("/trend-values"),
+            trend_values::get_trend_values,
+            "The values that a trend has in this epoch, in any version of the metric",
+        )
+        .with_parameters(ROWS)
+        .with_parameters(&[
+            ATTRIBUTE,
+            SEARCH,
+            MAX_AGE,
+            Parameter::new::<u32>("limit", "The number of values"),
+        ])
+        .with_json_output::<ValueList>(),
         Operation::new(
             Method::GET,
             build_path("/compare"),

@@ -276,6 +276,14 @@ async fn open_epoch(
         (view.epochs.get(&epoch))
             .is_some_and(|view| view.state == EpochState::Closed && !view.is_incomplete)
     };
+    // This node's metadata may lack a row that was just hidden through another node, or a new mark.
+    let refresh_view = async |view| {
+        let confirmed_view = match metric_name {
+            Some(_) => fetch_confirmed_view(services.cluster.as_ref()).await,
+            None => None,
+        };
+        confirmed_view.unwrap_or(view)
+    };
     let find_schedule = |view: &ClusterView| {
         let metric = (view.metrics.iter()).find(|metric| Some(metric.name()) == metric_name);
         metric.map(|metric| metric.schedule().map(str::to_owned))
@@ -296,11 +304,12 @@ async fn open_epoch(
             is_stale = confirmed_view.is_none();
             (epoch, confirmed_view.unwrap_or(view))
         }
-        EpochSelector::Number(epoch) => (epoch, view),
+        EpochSelector::Number(epoch) => (epoch, refresh_view(view).await),
         EpochSelector::Current if known_schedule.is_some() && !is_epoch_change_due(&view) => {
             let id = known_schedule
                 .map(|schedule| schedule.id)
                 .unwrap_or_default();
+            let view = refresh_view(view).await;
             (view.current_epoch.get(id), view)
         }
         EpochSelector::Current | EpochSelector::LastClosed | EpochSelector::Period(_) => {

@@ -92,6 +92,8 @@ pub async fn get_series(
         let start_s = measured.start_ms / 1000;
         series.set_gauge(MEASURED_START, labels.clone(), start_s as f64);
     }
+    let finality = [("counts", summary.finality().to_string())];
+    series.set_gauge(FINALITY, [&labels[..], &finality].concat(), 1.0);
     series.set_gauge(EPOCH, labels, summary.epoch.number().into());
     let (group_labels, selections): (Vec<_>, Vec<_>) = groups.into_iter().unzip();
     let snapshots = (services
@@ -135,6 +137,10 @@ fn escape_label(value: &str) -> String {
 type Definition = (&'static str, &'static str);
 
 const EPOCH: Definition = ("epoch", "The epoch of the other series");
+const FINALITY: Definition = (
+    "finality",
+    "1, with the label counts: provisional, final, unconfirmed or incomplete",
+);
 const MEASURED_START: Definition = (
     "measured_start_seconds",
     "The Unix time at which the period of an aggregate started",
@@ -143,6 +149,11 @@ const CLIENTS: Definition = ("clients", "Bounds of a value's distinct clients");
 const ESTIMATE: Definition = (
     "estimated_clients",
     "The estimated clients of a private metric's published rows",
+);
+const STANDARD_ERROR: Definition = ("standard_error", "The standard error of estimated_clients");
+const IS_LOWER_BOUND: Definition = (
+    "is_lower_bound",
+    "1 if estimated_clients may lack sealed or lost reports",
 );
 const SHARE: Definition = (
     "share_ratio",
@@ -169,6 +180,16 @@ impl Series {
         let figures = snapshot.find_figures(context, value);
         if let Some(estimate) = figures.and_then(|figures| figures.estimate) {
             self.set_gauge(ESTIMATE, labels.clone(), estimate.estimated_clients as f64);
+            self.set_gauge(
+                STANDARD_ERROR,
+                labels.clone(),
+                estimate.standard_error as f64,
+            );
+            self.set_gauge(
+                IS_LOWER_BOUND,
+                labels.clone(),
+                context.is_lower_bound.into(),
+            );
         } else if let Some(ClientBounds { min, max }) =
             figures.map(|figures| figures.get_client_bounds())
         {

@@ -64,8 +64,11 @@ pub async fn get_metrics(
         ))
     });
     let annotations = metrics.iter().filter_map(|metric| {
-        let annotations = &view.metric_records.get(&metric.id())?.annotations;
-        (!annotations.is_empty()).then(|| (metric.name().to_owned(), annotations.clone()))
+        let mut annotations = view.metric_records.get(&metric.id())?.annotations.clone();
+        for reference in [&mut annotations.supersedes, &mut annotations.population] {
+            reference.take_if(|name| scope.check_metric(name).is_err());
+        }
+        (!annotations.is_empty()).then(|| (metric.name().to_owned(), annotations))
     });
     Ok(Json(MetricList {
         annotations: annotations.collect(),
@@ -85,7 +88,7 @@ pub async fn get_epochs(
 }
 
 pub async fn get_epoch(source: EpochSource) -> Result<Json<EpochDocument>, Problem> {
-    Ok(Json(source.read_document().await?))
+    Ok(Json(source.build_document(source.read_counters().await?)))
 }
 
 pub async fn get_metric_reports(source: MetricSource) -> Result<Json<MetricDocument>, Problem> {

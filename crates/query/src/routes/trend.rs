@@ -135,7 +135,17 @@ async fn read_version_point<'a>(
         .rankings
         .get_snapshot(source, &version.selection, freshness)
         .await?;
-    let context = snapshot.get_context(scope);
+    let (mut context, mut absence) = (snapshot.get_context(scope), snapshot.absence);
+    if let Some(selection) = &version.wider_selection {
+        // It must include every report of `snapshot`, so it must not be older.
+        let freshness = Freshness {
+            max_age: Duration::ZERO,
+            version: None,
+        };
+        let wider = (services.rankings.get_snapshot(source, selection, freshness)).await?;
+        context.widen_bounds(&wider.get_context(scope));
+        absence = context.classify_absence(wider.absence != Absence::NotCollected, true);
+    }
     let counts = values.iter().map(|value| {
         Some(TrendFigures {
             figures: snapshot.find_figures(&context, value)?,
@@ -147,7 +157,7 @@ async fn read_version_point<'a>(
         is_unavailable: false,
         counts: counts.collect(),
         is_lower_bound: context.is_lower_bound,
-        absence: snapshot.absence,
+        absence,
         unpublished_share: context.compute_unpublished_share(),
         statistics: describe_numbers(source, &snapshot, &context)
             .map(|(histogram, _)| histogram.statistics),

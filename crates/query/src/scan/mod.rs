@@ -16,6 +16,7 @@ use asterism_shard::row_key::{self, RowKeyParts};
 
 use self::cursor::ShardCursor;
 use self::hidden::HiddenRows;
+pub use self::hidden::count_hidden_reports;
 use self::loser_tree::LoserTree;
 pub use self::pool::ScanPool;
 use crate::documents::Counts;
@@ -34,11 +35,8 @@ pub fn scan_rows(
 ) -> Result<(), QueryError> {
     // Every key starts with the index of its metric.
     let metric_index = keys.start.first_chunk().ok_or(INVALID_ROW_KEY)?;
-    let hidden_rows = HiddenRows::new(
-        &source
-            .get_record(u32::from_be_bytes(*metric_index))
-            .hidden_rows,
-    );
+    let patterns = source.list_hidden_patterns(u32::from_be_bytes(*metric_index));
+    let hidden_rows = HiddenRows::new(&patterns);
     let visit_row = |key: RowKeyParts<'_>, counts| match hidden_rows.covers_row(&key.values) {
         true => Ok(()),
         false => visit_row(key, counts),
@@ -49,7 +47,8 @@ pub fn scan_rows(
     }
 }
 
-fn merge_rows(
+/// Like [`scan_rows`], but visits the rows as they are stored, hidden ones included.
+pub fn merge_rows(
     source: &EpochSource,
     keys: Range<Vec<u8>>,
     mut visit_row: impl FnMut(RowKeyParts<'_>, Counts) -> Result<(), QueryError>,

@@ -1,7 +1,7 @@
 //! Means, their trends, and comparisons of two groups.
 
 use asterism_cluster_api::EpochState;
-use asterism_protocol::Mode;
+use asterism_protocol::{Attribute, Buckets, Metric, Mode};
 use rand::prelude::*;
 use serde_json::{Value, json};
 
@@ -232,4 +232,31 @@ async fn comparison_without_a_meaningful_interval_is_refused() {
             .unwrap();
     });
     assert_refusal(QUERY, 422, "differentially private").await;
+}
+
+#[tokio::test]
+async fn mean_that_may_be_negative_has_no_relative_difference() {
+    for (labels, has_ratio) in [(["[-10,-9)", ">=10"], false), (["[4,5)", "[6,7)"], true)] {
+        let (fixture, buckets) = start_with_buckets(1).await;
+        let mut attributes = ["age", "locale", "count"].map(|name| Attribute::new(name, 100));
+        attributes[2].buckets = Some(Buckets {
+            min: -10,
+            max: 10,
+            ..buckets
+        });
+        let metric = Metric::new("usage", 50, attributes.into()).unwrap();
+        fixture.cluster.update_view(|view| view.metrics[0] = metric);
+        let groups = [
+            (2000, ["a", "control", "[1,2)"]),
+            (60, ["a", "test", labels[0]]),
+            (60, ["a", "test", labels[1]]),
+        ];
+        publish_groups(&fixture, EPOCH, &groups);
+        let outcome = &get_document(&fixture, QUERY).await["outcomes"][0];
+        assert_eq!(
+            !outcome["relative_difference"].is_null(),
+            has_ratio,
+            "{outcome}"
+        );
+    }
 }

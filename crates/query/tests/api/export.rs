@@ -250,7 +250,7 @@ async fn breakdown_is_exported_with_one_summed_row_per_value() {
     let response = fixture.send_get(&format!("{path}&format=csv")).await;
     assert_eq!(
         response.headers()["content-disposition"],
-        "attachment; filename=\"usage-7-provisional-o-ld-by-count-lower-bounds.csv\""
+        "attachment; filename=\"usage-7-provisional-o-ld-by-count-1e33b7fc-lower-bounds.csv\""
     );
     let cell = "\"o\"\"ld\r\n/é\"";
     assert_eq!(
@@ -324,4 +324,65 @@ async fn export_names_its_metric_epoch_and_finality() {
         let row = reader.get_row_iter(None).unwrap().next().unwrap();
         assert_eq!(row.unwrap().to_string(), expected_row);
     }
+}
+
+#[tokio::test]
+async fn different_selections_get_different_file_names() {
+    let fixture = Fixture::start().await;
+    let long_value = "x".repeat(60);
+    let cases = [
+        ("", Some("")),
+        ("prefix=old", Some("-old")),
+        ("prefix=old&depth=2", Some("-old-depth-2")),
+        ("prefix=old&attribute=locale", Some("-old-by-locale")),
+        ("attribute=age&search=o", Some("-by-age-search-o")),
+        (
+            "attribute=age&filter=locale=de",
+            Some("-by-age-where-locale-de-lower-bounds"),
+        ),
+        (
+            "attribute=age&filter=locale=fr",
+            Some("-by-age-where-locale-fr-lower-bounds"),
+        ),
+        ("attribute=age&filter=locale=de&filter=locale=fr", None),
+        ("attribute=age&filter=locale=de-fr", None),
+        ("attribute=age&filter=locale=DE", None),
+        ("prefix=", None),
+        ("prefix=é", None),
+        ("prefix=old&prefix=depth&prefix=2", None),
+        (&format!("prefix={long_value}1"), None),
+        (&format!("prefix={long_value}2"), None),
+    ];
+    let mut names = std::collections::BTreeSet::new();
+    for (query, suffix) in cases {
+        let response = fixture
+            .send_get(&format!("{METRIC_PATH}/export?{query}"))
+            .await;
+        let header = response.headers()["content-disposition"].to_str().unwrap();
+        let name = header.split('"').nth(1).unwrap();
+        if let Some(suffix) = suffix {
+            assert_eq!(name, format!("usage-7-provisional{suffix}.jsonl"));
+        }
+        assert!(names.insert(name.to_ascii_lowercase()), "{query}: {name}");
+    }
+}
+
+#[tokio::test]
+async fn filtered_export_has_its_filters_in_each_row() {
+    let fixture = Fixture::start().await;
+    fixture
+        .cluster
+        .add_row(EPOCH, 0, &["old", "=\"é;"], (60, 60));
+    let path =
+        format!("{METRIC_PATH}/export?attribute=age&filter=locale=%3D%22é;&filter=locale=de");
+    let expected = "locale=%3D%22%C3%A9%3B&locale=de";
+    assert_eq!(
+        fixture.get_json::<serde_json::Value>(&path).await["filters"],
+        expected
+    );
+    let text = fixture.get_text(&format!("{path}&format=csv")).await;
+    assert!(
+        text.contains(",filters\r\n") && text.contains(expected),
+        "{text}"
+    );
 }

@@ -273,3 +273,34 @@ async fn upper_bound_of_a_breakdown_is_at_most_that_of_the_whole_metric() {
     assert_eq!(page["distinct_clients"], expected);
     assert_eq!(page["values"][0]["distinct_clients"], expected);
 }
+
+/// The excess of the locales is smaller than the gap between one day's clients and the parent's.
+#[tokio::test]
+async fn contradiction_anywhere_in_the_metric_applies_to_every_selection() {
+    let fixture = Fixture::start().await;
+    fixture.cluster.set_epoch_state(EPOCH, EpochState::Closed);
+    let groups = [
+        (0..1000, ["old", "us", "mon"]),
+        (1000..2000, ["old", "us", "tue"]),
+        (0..400, ["old", "de", "mon"]),
+        (2000..2100, ["new", "us", "mon"]),
+    ];
+    let reports = groups.map(|(clients, values)| clients.map(move |client| (client, values)));
+    publish_reports(
+        &fixture,
+        EPOCH,
+        &Vec::from_iter(reports.into_iter().flatten()),
+    );
+    declare_constants(&fixture, &["age", "locale"]);
+    let contradiction = json!({"attributes": ["locale"], "is_contradicted": true});
+    for (query, min) in [("", 1000), ("&prefix=old", 1000), ("&prefix=new", 100)] {
+        let page = get_document(&fixture, &format!("breakdown?attribute=count{query}")).await;
+        assert_eq!(page["constancy"], contradiction, "{query}");
+        assert_eq!(page["values"][0]["distinct_clients"]["min"], min, "{query}");
+    }
+
+    fixture.cluster.mark_incomplete(EPOCH);
+    let page = get_document(&fixture, "breakdown?attribute=count").await;
+    assert_eq!(page.get("constancy"), None);
+    assert_eq!(page["values"][0]["distinct_clients"]["min"], 1000);
+}

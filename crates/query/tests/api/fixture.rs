@@ -24,7 +24,7 @@ pub const METRIC_PATH: &str = "/v1/epochs/7/metrics/usage";
 pub struct Fixture {
     pub cluster: Arc<MemoryCluster>,
     pub directory: TempDir,
-    url: String,
+    pub url: String,
     client: Client,
     _shutdown: DropGuard,
 }

@@ -1,6 +1,6 @@
 //! Rows that an administrator has hidden.
 
-use asterism_cluster_api::AdminCommand;
+use asterism_cluster_api::{AdminCommand, Cluster, EpochState};
 use asterism_protocol::Mode;
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -99,6 +99,67 @@ async fn right_guess_of_a_hidden_row_gets_the_same_response_as_a_wrong_one() {
                 "{route}"
             );
         }
+    }
+}
+
+#[tokio::test]
+async fn hidden_first_values_count_as_sealed_in_the_totals() {
+    let fixture = Fixture::start().await;
+    let groups = [
+        (200, ["a", "de", "1"]),
+        (73, ["b", "de", "1"]),
+        (5, ["c", "de", "1"]),
+    ];
+    publish_groups(&fixture, EPOCH, &groups);
+    // These rows span several pages of each shard.
+    for index in 0..2000 {
+        (fixture.cluster).add_row(EPOCH, index, &[index.to_string()], (0, (index % 2) as u64));
+    }
+    update_record(&fixture, |record| {
+        let values = ["b", "c", "1", "2", "1999", "unpublished"];
+        record.hidden_rows = values.map(|value| vec![value.into()]).into();
+        record.hidden_rows.insert(vec!["a".into(), "de".into()]);
+    });
+    let expected = json!({"accepted": 278, "counted": 198, "sealed": 80, "invalid": 0});
+    assert_eq!(
+        get_document(&fixture, "values").await["metric_reports"],
+        expected
+    );
+    assert_eq!(
+        fixture.get_json::<Value>(METRIC_PATH).await["reports"],
+        expected
+    );
+
+    update_record(&fixture, |record| {
+        record.hidden_rows = [vec!["1".into()]].into()
+    });
+    let reports = &fixture.get_json::<Value>("/v1/epochs/7").await["reports"];
+    assert_eq!(
+        [&reports["counted"], &reports["sealed"]],
+        [5 * 7 - 1, 5 * 2 + 1]
+    );
+}
+
+#[tokio::test]
+async fn row_that_another_node_has_just_hidden_is_not_shown() {
+    for (epoch, is_incomplete) in [("7", false), ("current", false), ("7", true)] {
+        let fixture = Fixture::start().await;
+        let cluster = &fixture.cluster;
+        cluster.add_row(EPOCH, 0, &["secret"], (60, 60));
+        if is_incomplete {
+            cluster.set_epoch_state(EPOCH, EpochState::Closed);
+            cluster.mark_incomplete(EPOCH);
+        }
+        // No rollover is due.
+        cluster.update_view(|view| view.settings.schedule.length_s = 1 << 40);
+        let old_view = cluster.get_view();
+        update_record(&fixture, |record| {
+            record.hidden_rows = [vec!["secret".into()]].into()
+        });
+        *cluster.missed_view.lock() = Some((*cluster.get_view()).clone());
+        cluster.update_view(|view| *view = (*old_view).clone());
+        let path = format!("/v1/epochs/{epoch}/metrics/usage/values");
+        assert!(!fixture.get_text(&path).await.contains("secret"), "{epoch}");
     }
 }
 

@@ -23,6 +23,8 @@ pub struct MemoryCluster {
     shard_count: u16,
     rows: Mutex<BTreeMap<(Epoch, ShardId), ShardRows>>,
     metric_counters: Mutex<BTreeMap<(Epoch, ShardId), MetricCounters>>,
+    /// By epoch and metric index. They replace `metric_counters`.
+    pub counters_by_metric: Mutex<BTreeMap<(Epoch, u32), MetricCounters>>,
     /// The answer of every shard.
     pub delta_progress: Mutex<asterism_shard::DeltaProgress>,
     pub progress_read_count: AtomicUsize,
@@ -45,6 +47,8 @@ pub struct MemoryCluster {
     pub missed_close: Mutex<Option<u32>>,
     /// The epoch whose `is_incomplete` only a linearizable read sets in the view.
     pub missed_mark: Mutex<Option<u32>>,
+    /// The view that only a linearizable read publishes.
+    pub missed_view: Mutex<Option<ClusterView>>,
 }
 
 impl MemoryCluster {
@@ -81,6 +85,7 @@ impl MemoryCluster {
             shard_count,
             rows: Mutex::default(),
             metric_counters: Mutex::default(),
+            counters_by_metric: Mutex::default(),
             delta_progress: Mutex::default(),
             progress_read_count: 0.into(),
             commands: Mutex::default(),
@@ -95,6 +100,7 @@ impl MemoryCluster {
             is_partitioned: false.into(),
             missed_close: Mutex::default(),
             missed_mark: Mutex::default(),
+            missed_view: Mutex::default(),
         }
     }
 
@@ -227,7 +233,13 @@ impl Cluster for MemoryCluster {
             self.progress_read_count.fetch_add(1, SeqCst);
             return Ok(ShardResponse::DeltaProgress(progress));
         }
-        if let ShardQuery::MetricCounters(_) = query {
+        if let ShardQuery::MetricCounters(metric_index) = query {
+            if let Some(&counters) = self.counters_by_metric.lock().get(&(epoch, metric_index)) {
+                let counters = Some(counters).filter(|_| shard == ShardId(0));
+                return Ok(ShardResponse::MetricCounters(Some(
+                    counters.unwrap_or_default(),
+                )));
+            }
             let counters = *self
                 .metric_counters
                 .lock()
@@ -291,6 +303,9 @@ impl Cluster for MemoryCluster {
         }
         if let Some(epoch) = self.missed_mark.lock().take() {
             self.mark_incomplete(epoch);
+        }
+        if let Some(view) = self.missed_view.lock().take() {
+            self.view.send_replace(view.into());
         }
         Some(self.get_view())
     }

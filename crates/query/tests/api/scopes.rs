@@ -8,11 +8,12 @@ use crate::fixture::*;
 
 const METRIC_TOKEN: &str = "metric-0123456789abcdef";
 const CLOSED_TOKEN: &str = "closed-0123456789abcdef";
-const RESOURCES: [&str; 6] = [
+const RESOURCES: [&str; 7] = [
     "",
     "/values",
     "/breakdown?attribute=locale",
     "/trend?value=a",
+    "/trend-values",
     "/export",
     "/series",
 ];
@@ -171,4 +172,21 @@ async fn cursor_and_coverage_disclose_nothing_outside_of_the_scope() {
 async fn token_without_a_valid_scope_is_refused() {
     let fixture = start_fixture().await;
     write_tokens(&fixture, CLOSED_TOKEN, 401).await;
+}
+
+#[tokio::test]
+async fn annotations_name_no_metric_outside_of_the_scope() {
+    let fixture = start_fixture().await;
+    crate::plaintext::update_record(&fixture, |record| {
+        record.annotations.supersedes = Some("unused".into());
+        record.annotations.population = Some("unused".into());
+    });
+    for (token, expected_count) in [(METRIC_TOKEN, 0), (CLOSED_TOKEN, 3)] {
+        let text = send_get(&fixture, token, "/v1/metrics")
+            .await
+            .text()
+            .await
+            .unwrap();
+        assert_eq!(text.matches("unused").count(), expected_count, "{text}");
+    }
 }

@@ -93,12 +93,47 @@ async fn each_group_has_the_bounds_of_the_named_value() {
         r#"clients{attribute="count",by="locale",group="1.0",value="yes",bound="max"} 60.0"#,
         r#"clients{attribute="count",by="locale",group="1.0",value="yes",bound="min"} 60.0"#,
         r#"epoch{attribute="count"} 7.0"#,
+        r#"finality{attribute="count",counts="final"} 1.0"#,
         r#"share_ratio{attribute="count",by="locale",group="1.0",value="yes",bound="max"} 0.3"#,
         r#"share_ratio{attribute="count",by="locale",group="1.0",value="yes",bound="min"} 0.3"#,
         r#"share_ratio{attribute="count",by="locale",group="\"}\n\\",value="yes",bound="max"} 0.1"#,
         r#"share_ratio{attribute="count",by="locale",group="\"}\n\\",value="yes",bound="min"} 0.0"#,
     ];
     assert_eq!(samples, expected);
+}
+
+#[tokio::test]
+async fn private_series_have_the_finality_and_the_error_of_their_estimates() {
+    let fixture = Fixture::start().await;
+    fixture.cluster.update_view(|view| {
+        let mode = asterism_protocol::Mode::DifferentiallyPrivate;
+        view.metrics[0] = view.metrics[0].clone().with_mode(mode).unwrap();
+    });
+    let check_samples = async |finality: &str, lower_bound_flag: u8| {
+        let samples = list_samples(&fixture, "prefix=a&prefix=de").await;
+        let row = &get_document(&fixture, "values?prefix=a&prefix=de").await["values"][0];
+        let (labels, error) = (r#"{attribute="count",value="1"}"#, &row["standard_error"]);
+        for expected in [
+            format!(r#"finality{{attribute="count",counts="{finality}"}} 1.0"#),
+            format!("standard_error{labels} {error}.0"),
+            format!("is_lower_bound{labels} {lower_bound_flag}.0"),
+        ] {
+            assert!(samples.contains(&expected), "{expected}: {samples:?}");
+        }
+    };
+    fixture
+        .cluster
+        .add_row(EPOCH, 0, &["a", "de", "1"], (100, 100));
+    check_samples("provisional", 0).await;
+    fixture.cluster.set_epoch_state(EPOCH, EpochState::Closed);
+    check_samples("final", 0).await;
+    let set_fault =
+        |fault| (fixture.cluster).update_view(|view| view.health.operator_fault = fault);
+    set_fault(Some(asterism_cluster_api::NodeFault::NoLeader(None)));
+    check_samples("unconfirmed", 0).await;
+    set_fault(None);
+    fixture.cluster.mark_incomplete(EPOCH);
+    check_samples("incomplete", 1).await;
 }
 
 #[tokio::test]
@@ -112,7 +147,7 @@ async fn number_of_series_is_bounded() {
     for (query, value_count) in [("", 10), ("limit=100", 100)] {
         assert_eq!(
             list_samples(&fixture, query).await.len(),
-            1 + 4 * value_count
+            2 + 4 * value_count
         );
     }
     for query in [

@@ -221,6 +221,24 @@ async fn cursor_returns_each_value_once_while_counts_change() {
     }
 }
 
+#[tokio::test]
+async fn list_of_a_cursor_outlasts_many_other_queries() {
+    let fixture = start_with_numbers().await;
+    let cursor = get_page(&fixture, "values?limit=5")
+        .await
+        .next_cursor
+        .unwrap();
+    for index in 0..1100 {
+        get_page(&fixture, &format!("values?prefix={index}")).await;
+    }
+    fixture.cluster.add_row(EPOCH, 0, &["91"], (50, 50));
+    assert!(
+        !get_page(&fixture, &format!("values?cursor={cursor}"))
+            .await
+            .is_reordered
+    );
+}
+
 /// The values have ties, parts on several shards, zero bytes, and equal first 16 bytes.
 #[tokio::test]
 async fn pages_and_trends_of_random_rows_match_a_sorted_model() {

@@ -108,11 +108,96 @@ async fn value_with_another_meaning_in_the_old_version_is_not_taken_from_it() {
 #[tokio::test]
 async fn version_without_the_selected_attributes_is_not_joined() {
     let fixture = start_with_two_versions().await;
-    for query in [
-        "attribute=size&value=s",
-        "filter=size=s&value=linux",
-        "filter=theme=blue&value=linux",
-    ] {
+    for query in ["attribute=size&value=s", "filter=size=s&value=linux"] {
         assert_eq!(get_trend(&fixture, query).await.0, Value::Null, "{query}");
+    }
+}
+
+#[tokio::test]
+async fn filter_value_that_the_old_version_lacks_may_match_any_of_its_reports() {
+    let fixture = start_with_two_versions().await;
+    let query = "filter=theme=dark&filter=theme=blue&value=linux";
+    let (names, counts) = get_trend(&fixture, query).await;
+    assert_eq!(names, json!(["old"]));
+    let list_field = |name| Vec::from_iter(counts[..2].iter().map(|entry| entry[name].clone()));
+    assert_eq!(list_field("reports"), [200, 310]);
+    assert_eq!(list_field("is_lower_bound"), [true, true]);
+
+    let path = format!("{NEW_METRIC_PATH}/trend?epoch_count=3&filter=theme=blue&value=linux");
+    let points = fixture.get_json::<Value>(&path).await["points"].take();
+    assert_eq!(points[0]["absence"], "unknown");
+    assert_eq!(points[0]["unpublished_share"]["max"], 1.0);
+    assert_eq!(points[1]["counts"][0]["reports"], 60);
+    assert_eq!(points[1]["counts"][0]["is_lower_bound"], true);
+}
+
+#[tokio::test]
+async fn row_that_is_hidden_in_one_version_is_hidden_in_the_other() {
+    let cases = [(1, &["linux", "dark"][..]), (1, &["linux"]), (0, &["dark"])];
+    for (metric_index, row) in cases {
+        let fixture = start_with_two_versions().await;
+        let query = "prefix=linux&value=dark";
+        assert_eq!(get_trend(&fixture, query).await.1[0]["reports"], 200);
+        fixture.cluster.update_view(|view| {
+            let records = Arc::make_mut(&mut view.metric_records);
+            let record = records.entry(view.metrics[metric_index].id()).or_default();
+            record.hidden_rows = [row.iter().map(|&value| value.into()).collect()].into();
+        });
+        let (_, counts) = get_trend(&fixture, query).await;
+        assert!(counts.iter().all(Value::is_null), "{row:?}: {counts:?}");
+        for name in ["old", "new"] {
+            let path = format!("/v1/epochs/2/metrics/{name}/export?depth=2");
+            assert!(!fixture.get_text(&path).await.contains("dark"), "{row:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn trend_values_include_those_of_the_old_version_with_the_same_meaning() {
+    let fixture = start_with_two_versions().await;
+    for (epoch, query, expected) in [
+        (1, "attribute=theme", &["dark"][..]),
+        (1, "search=NUX", &["linux"]),
+        (1, "search=windows", &[]),
+        (2, "prefix=linux&limit=2", &["dark", "light"]),
+    ] {
+        let path = format!("/v1/epochs/{epoch}/metrics/new/trend-values?{query}");
+        let values = Vec::from_iter(expected.iter().map(|value| json!({ "value": value })));
+        assert_eq!(
+            fixture.get_json::<Value>(&path).await,
+            json!({ "values": values })
+        );
+    }
+}
+
+#[tokio::test]
+async fn return_rate_needs_a_prefix_with_the_same_meaning_in_the_population() {
+    let fixture = Fixture::start().await;
+    let create_channel = |labels: &[&str]| Attribute {
+        fallback: Some("other".into()),
+        ..Attribute::from_values("channel", labels.iter().copied())
+    };
+    let active = vec![create_channel(&["release", "other"])];
+    let total = vec![
+        create_channel(&["release", "beta", "other"]),
+        Attribute::new("count", 9),
+    ];
+    let metrics = [("active", active), ("total", total)]
+        .map(|(name, attributes)| Metric::new(name, 50, attributes).unwrap());
+    fixture.cluster.update_view(|view| {
+        let record = Arc::make_mut(&mut view.metric_records).entry(metrics[1].id());
+        record.or_default().annotations.population = Some("active".into());
+        view.metrics = metrics.into();
+    });
+    for (epoch, metric_index, count) in [(1, 0, 200), (2, 1, 100)] {
+        fixture.cluster.set_epoch_state(epoch, EpochState::Closed);
+        for value in ["release", "other"] {
+            (fixture.cluster).add_metric_row(epoch, metric_index, 0, &[value], (count, count));
+        }
+    }
+    for (value, expected) in [("release", json!(0.5)), ("other", Value::Null)] {
+        let path = format!("/v1/epochs/2/metrics/total/values?prefix={value}");
+        let page: Value = fixture.get_json(&path).await;
+        assert_eq!(page["return_rate"]["rate"]["min"], expected, "{value}");
     }
 }
