@@ -3,12 +3,13 @@
 import { ApiError, fetchDocument } from "./api.js";
 import { renderBadge, renderNote, renderStatistic } from "./components.js";
 import { createElement, getElement, updateContent } from "./dom.js";
-import { formatBytes, formatInteger, formatQuantity } from "./format.js";
+import { formatBytes, formatInteger, formatPeriod, formatQuantity } from "./format.js";
 import { Freshness } from "./freshness.js";
 import { displayUnknownHealth, displayVerdict } from "./health.js";
 import { expireRate, getLatestRate, refreshRate, resetRate } from "./rate.js";
 import { repeatEachSecond, repeatRefresh } from "./refresh.js";
 import { RELAY_COLUMNS, renderUploadStatus } from "./relays.js";
+import { describeEpoch } from "./schedules.js";
 import { refreshClosedCounts, updateTimeline } from "./timeline.js";
 
 /** @import { ClusterStatus, EpochStatus, GroupStatus, Health, NodeStatus } from "./types.js" */
@@ -116,7 +117,10 @@ function updateDetails(status) {
   updateContent("relay-status", ...renderUploadStatus(status));
   updateContent(
     "shards",
-    ...status.epochs.filter(hasNotableShards).toReversed().flatMap(renderShards),
+    ...status.epochs
+      .filter(hasNotableShards)
+      .toReversed()
+      .flatMap((entry) => renderShards(status, entry)),
   );
 }
 
@@ -181,8 +185,11 @@ function renderNodeState(node) {
   return node.is_draining ? renderBadge("warning", "draining") : renderBadge("good", "up");
 }
 
-/** @param {EpochStatus} epoch */
-function renderShards({ epoch, shards, tolerated_failure_count, availability }) {
+/**
+ * @param {ClusterStatus} status
+ * @param {EpochStatus} epoch
+ */
+function renderShards(status, { epoch, shards, tolerated_failure_count, availability }) {
   const cells = shards.map((shard, index) => {
     let severity =
       shard.tolerated_failure_count < 0 ? "bad" : isUnderReplicated(shard) ? "warning" : "good";
@@ -199,8 +206,12 @@ function renderShards({ epoch, shards, tolerated_failure_count, availability }) 
     { class: "note" },
     `${formatQuantity(shards.length, "shard")} · ${tolerance}`,
   );
+  const { scheduleName, startMs, endMs } = describeEpoch(status, epoch);
+  const title = scheduleName
+    ? `${scheduleName} · ${formatPeriod(startMs, endMs)}`
+    : `Epoch ${epoch}`;
   return [
-    createElement("h3", { class: "title" }, `Epoch ${epoch}`, note),
+    createElement("h3", { class: "title" }, title, note),
     createElement("ul", { class: "shard-grid" }, ...cells),
   ];
 }

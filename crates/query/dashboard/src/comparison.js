@@ -11,7 +11,7 @@ import {
   isPrivate,
 } from "./figures.js";
 import { fetchValues } from "./filters.js";
-import { buildSelection, replaceRoute, splitFilter } from "./route.js";
+import { buildSelection, replaceRoute, splitFilter, storeRoute } from "./route.js";
 import { renderValue } from "./value.js";
 
 /** @import { Child } from "./dom.js" */
@@ -70,6 +70,11 @@ export async function refreshComparison(view, signal) {
     if (select.value !== groups[index]) select.value = groups[index];
   }
   if (groups.length < 2) throw new Error(`fewer than two values of ${by} are published`);
+  if (group.length !== 2) {
+    // Another epoch, or a later refresh, may rank the groups differently, which would reverse the result.
+    view.route.group = groups;
+    storeRoute({ group: groups });
+  }
   /** @type {Comparison} */
   const comparison = await fetchDocument(`${view.apiPath}/compare`, signal, {
     ...buildSelection(view),
@@ -83,6 +88,14 @@ export async function refreshComparison(view, signal) {
   const { baseline, treatment, outcomes } = comparison;
   updateContent(
     "comparison",
+    createElement(
+      "p",
+      { class: "groups" },
+      "Treatment ",
+      renderValue(treatment.value, groups),
+      " relative to baseline ",
+      renderValue(baseline.value, groups),
+    ),
     createElement("ul", {}, ...outcomes.map((outcome) => renderOutcome(comparison, outcome))),
     renderNote(
       `The baseline has ${formatClientBounds(baseline.clients)} clients, and the treatment ${formatClientBounds(treatment.clients)}. `,

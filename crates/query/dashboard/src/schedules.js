@@ -47,6 +47,16 @@ export function formatEpoch({ epoch, schedule, period, measured }) {
 }
 
 /**
+ * Returns why an epoch's counts are not final, or an empty string if they are.
+ * @param {EpochSummary} summary
+ */
+export function formatFinality({ state, is_incomplete, is_stale }) {
+  if (is_incomplete) return "incomplete";
+  if (state !== "closed") return "provisional";
+  return is_stale ? "unconfirmed" : "";
+}
+
+/**
  * Returns the start and the end of the period before an epoch, which its aggregates describe.
  * @param {EpochSummary} summary
  * @returns {[number, number]}

@@ -2,7 +2,7 @@
 
 import { createElement, updateContent } from "./dom.js";
 import { formatMean, formatQuantile } from "./figures.js";
-import { formatEpoch } from "./schedules.js";
+import { formatEpoch, formatFinality } from "./schedules.js";
 
 /** @import { TrendPoint } from "./types.js" */
 
@@ -12,12 +12,12 @@ const PERCENTS = [50, 95, 99];
 export function updateStatisticsTrend(points) {
   if (!points.some(({ statistics }) => statistics?.mean)) return updateContent("statistics-trend");
   const rows = points.toReversed().map((point) => {
-    const { state, statistics } = point;
+    const [{ statistics }, finality] = [point, formatFinality(point)];
     const quantiles = PERCENTS.map((percent) =>
       statistics?.quantiles.find((quantile) => quantile.percent === percent),
     );
     const texts = [
-      `${formatEpoch(point)}${state === "closed" ? "" : "*"}`,
+      `${formatEpoch(point)}${finality === "provisional" ? "*" : finality && `, ${finality}`}`,
       statistics?.mean ? formatMean(statistics.mean) : "unknown",
       ...quantiles.map((quantile) => (quantile ? formatQuantile(quantile) : "–")),
     ];

@@ -1,4 +1,5 @@
-// Finds a value for the trend in any of its epochs, including one that the table does not list.
+// Finds a value for the trend in any of its epochs, including one that the table does not list, or
+// that only a superseded metric has.
 
 import { describeError, fetchDocument } from "./api.js";
 import { renderNote } from "./components.js";
@@ -8,7 +9,7 @@ import { buildSelection } from "./route.js";
 import { renderValue } from "./value.js";
 
 /** @import { View } from "./route.js" */
-/** @import { ValuesPage } from "./types.js" */
+/** @import { ValueList } from "./types.js" */
 
 export const TREND_EPOCH_COUNT = 12;
 const MAX_SUGGESTION_COUNT = 6;
@@ -78,8 +79,9 @@ async function suggestValues(view, text, signal) {
   /** @type {Set<string>} */
   const values = new Set();
   for (const { epoch } of shownEpochs.reverse()) {
-    /** @type {ValuesPage} */
-    const page = await fetchDocument(`epochs/${epoch}/metrics/${metric.name}/breakdown`, signal, {
+    const path = `epochs/${epoch}/metrics/${metric.name}/trend-values`;
+    /** @type {ValueList} */
+    const page = await fetchDocument(path, signal, {
       ...buildSelection(view),
       search: text,
       limit: MAX_SUGGESTION_COUNT,

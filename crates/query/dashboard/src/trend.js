@@ -15,7 +15,7 @@ import {
 } from "./figures.js";
 import { formatPeriod, formatShortTime } from "./format.js";
 import { buildSelection, readRoute, replaceRoute, storeRoute } from "./route.js";
-import { formatEpoch } from "./schedules.js";
+import { formatEpoch, formatFinality } from "./schedules.js";
 import { updateStatisticsTrend } from "./statistics-trend.js";
 import { TREND_EPOCH_COUNT, bindTrendSearch, clearTrendSearch } from "./trend-search.js";
 import { renderValue } from "./value.js";
@@ -116,8 +116,12 @@ export async function refreshTrend({ view, trendValues }, signal) {
       const other = points.find(({ epoch }) => epoch === point.epoch);
       point.counts.push(other?.counts[0] ?? null);
       // The point gets the weakest state of the responses, which holds for all of its counts.
-      if (!other || other.is_incomplete || other.state !== point.state)
-        Object.assign(point, { absence: "unknown", unpublished_share: null });
+      // An earlier version may lack one value's label, so the absence can differ as well.
+      const isSameState = other?.state === point.state && !other.is_incomplete;
+      if (!isSameState || other.absence !== point.absence) point.absence = "unknown";
+      const [own, further] = [point.unpublished_share, isSameState && other.unpublished_share];
+      point.unpublished_share =
+        own && further ? { min: 0, max: Math.max(own.max ?? 1, further.max ?? 1) } : null;
       if (other && other.state !== "closed") point.state = other.state;
       point.is_incomplete ||= other?.is_incomplete ?? false;
       point.is_stale ||= other?.is_stale;
@@ -160,9 +164,7 @@ function updateTrend() {
   const changes = values.map(
     (_, index) => compared[1] && formatChange(compared[1].counts[index]?.change),
   );
-  const unavailableEpochs = points
-    .filter((point) => point.is_unavailable)
-    .map(({ epoch }) => epoch);
+  const unavailableEpochs = points.filter((point) => point.is_unavailable).map(formatEpoch);
   const { counts, absence, unpublished_share } = points[selectedIndex];
   const items = values.map((value, index) =>
     createElement(
@@ -223,9 +225,7 @@ function findSelectedIndex(points) {
 function renderEpochStepper(points, selectedIndex) {
   const point = points[selectedIndex];
   const { start_ms, end_ms } = point.measured ?? point;
-  let finality = point.state === "closed" ? "" : ", provisional";
-  if (point.is_stale) finality = ", unconfirmed";
-  if (point.is_incomplete) finality = ", incomplete";
+  const finality = formatFinality(point);
   /**
    * `aria-disabled` keeps the focus on the button at either end.
    * @param {number} step
@@ -244,7 +244,7 @@ function renderEpochStepper(points, selectedIndex) {
     createElement(
       "output",
       {},
-      `${point.measured ? "Measured in" : "Epoch"} ${formatEpoch(point)}${finality}`,
+      `${point.measured ? "Measured in" : "Epoch"} ${formatEpoch(point)}${finality && `, ${finality}`}`,
       renderNote(formatPeriod(start_ms, end_ms)),
     ),
     renderButton(1, "Later epoch", "›"),

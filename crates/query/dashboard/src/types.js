@@ -14,7 +14,7 @@
 /** @typedef {{quantiles: Quantile[], mean: Bounds | null}} Statistics */
 /** @typedef {{clients: ClientBounds, reports: ClientBounds}} Matching */
 /** @typedef {{value: string | null, baseline: Bounds, treatment: Bounds, difference: Bounds, relative_difference: Bounds | null}} Outcome */
-/** @typedef {{attribute: string, baseline: Matching, treatment: Matching, has_repeated_clients: boolean, outcomes: Outcome[]}} Comparison */
+/** @typedef {{attribute: string, baseline: Matching & {value: string}, treatment: Matching & {value: string}, has_repeated_clients: boolean, outcomes: Outcome[]}} Comparison */
 /** @typedef {"unknown" | "below_threshold" | "not_collected"} Absence */
 /** @typedef {{metric_names: string[] | null, is_closed_only: boolean}} TokenScope */
 
@@ -41,6 +41,8 @@
 /** @typedef {{values: string[], joined_metrics?: string[], points: TrendPoint[]}} Trend */
 /** @typedef {{code: string, severity: "info" | "warning" | "critical", message: string, remedy: string}} Cause */
 /** @typedef {{state: "healthy" | "degraded" | "critical", causes: Cause[]}} Health */
+
+/** @typedef {{values: {value: string}[]}} ValueList */
 
 /**
  * @typedef {object} ValuesPage
