@@ -110,6 +110,29 @@ fn each_slot_lasts_a_slot_duration_and_never_returns() {
 }
 
 #[test]
+fn restarted_relay_keeps_its_stored_slot_only_until_that_has_ended() {
+    for (stored_slot, restart_s, expected_slot) in [
+        (2, 3 * SLOT_S - 1, 2),
+        (2, 3 * SLOT_S, 7),
+        (0, 7 * SLOT_S, 7),
+    ] {
+        let mut cache = TestCache::new();
+        let stored = Ok((7, stored_slot, 5, 1));
+        assert_eq!(
+            cache.offer_and_serve((7, stored_slot, 5, 1), 2 * SLOT_S),
+            stored
+        );
+        cache.restart_relay(restart_s);
+        assert_eq!(cache.serve_document(build_time(restart_s + 10)), stored);
+        // The slot that replaces it lasts a slot's duration again.
+        for slot in [7, 8] {
+            let served = cache.offer_and_serve((7, slot, 5, 1), restart_s + 20);
+            assert_eq!(served, Ok((7, expected_slot, 5, 1)), "{restart_s} s");
+        }
+    }
+}
+
+#[test]
 fn metric_list_changes_once_per_max_delay_and_does_not_extend_the_slot() {
     let mut cache = TestCache::new();
     for (revision, elapsed_s, expected) in [(6, 479, 5), (6, 480, 6), (7, 959, 6), (5, 960, 6)] {

@@ -3,6 +3,7 @@
 //! A collector that changed the document every second could read from each report when its client
 //! fetched it, which would undo the mixing. So once a document has been served, its schedule and
 //! keys never change, its slot lasts at least a slot's duration, and the rest at least `max_delay`.
+//! A restart forgets how long that has been, so a stored slot stays only if it has not ended yet.
 //!
 //! The relay's own clock selects the epoch. The cache also holds the next epoch's document, so that
 //! an outage of the cluster across that epoch's start stops no client. A reseed can outdate the
@@ -41,6 +42,8 @@ struct Entry {
     is_pinned: bool,
     /// `None` while the document can be replaced at once.
     start_times: Option<StartTimes>,
+    /// The slot had ended when the relay started, so any later one can replace it at once.
+    is_slot_outdated: bool,
     is_known_to_spool: bool,
     has_conflict: bool,
 }
@@ -74,7 +77,9 @@ impl ConfigurationCache {
             let epoch = configuration.epoch;
             let has_started = epoch <= configuration.schedule.get_announced_epoch(now.unix_ms);
             let is_final = has_started && !has_provisional_key(&configuration);
+            let current_slot = configuration.schedule.slot_at(epoch, now.unix_ms);
             let mut entry = Entry::new(configuration, document);
+            entry.is_slot_outdated = entry.configuration.slot < current_slot;
             entry.is_pinned = has_started;
             entry.start_times = is_final.then(|| StartTimes::new(now));
             Some((epoch, entry))
@@ -234,6 +239,7 @@ impl ConfigurationCache {
             }
             new_entry.is_pinned = entry.is_pinned;
             let is_same_slot = entry.configuration.slot == new_entry.configuration.slot;
+            new_entry.is_slot_outdated = entry.is_slot_outdated && is_same_slot;
             new_entry.start_times = entry.start_times.map(|times| match is_same_slot {
                 true => StartTimes {
                     document_ms: now.monotonic_ms,
@@ -276,6 +282,7 @@ impl Entry {
             document,
             is_pinned: false,
             start_times: None,
+            is_slot_outdated: false,
             is_known_to_spool: false,
             has_conflict: false,
         }
@@ -297,7 +304,7 @@ impl Entry {
     fn get_max_slot(&self, now: Now) -> Option<Slot> {
         let length_ms = (self.configuration.schedule).get_length_ms(self.configuration.epoch);
         let end_ms = self.start_times?.slot_ms + length_ms / u64::from(SLOTS_PER_EPOCH);
-        (now.monotonic_ms < end_ms).then_some(self.configuration.slot)
+        (now.monotonic_ms < end_ms && !self.is_slot_outdated).then_some(self.configuration.slot)
     }
 
     fn is_replaceable_by(&self, other: &Self, min_lifetime_ms: u64, now: Now) -> bool {
@@ -307,7 +314,8 @@ impl Entry {
             && !self.has_conflict
             && offered.revision >= known.revision
             && self.start_times.is_none_or(|times| {
-                now.monotonic_ms >= times.document_ms + min_lifetime_ms
+                (now.monotonic_ms >= times.document_ms + min_lifetime_ms
+                    || self.is_slot_outdated && offered.slot > known.slot)
                     && slots.contains(&offered.slot)
                     && (offered.slot > known.slot || offered.randomness_key == known.randomness_key)
             })
