@@ -13,6 +13,8 @@ import {
 } from "./protocol/schedule.js";
 import { drawInteger } from "./random.js";
 import type { StateStore } from "./stores/store.js";
+import type { ClockOrigin } from "./state-data.js";
+import { readClockOrigin, readNodeUptimeMs } from "./uptime.js";
 import { FetchTransport, validateRelayUrl, validateUrl, type Transport } from "./transport.js";
 
 const MIN_INTERVAL_MS = 250;
@@ -77,7 +79,8 @@ export interface DroppedMeasurement {
 
 /**
  * - `expired`: it was too old before it could be sealed. With one value per epoch, it could
- *   not be sealed in its own epoch.
+ *   not be sealed in its own epoch. A total could not be sealed in the epoch after its own, or its period
+ *   may lack calls: after an opt-out or a lost state, or if the clock was set and a call's period is unknown.
  * - `already_recorded`: its metric takes one value per epoch, and an earlier measurement is that value.
  * - `epoch_closed`: its epoch closed, and the relays had refused every upload of it.
  * - `unconfirmed`: it was sent, and its epoch closed before an acknowledgement arrived. It may have
@@ -125,6 +128,8 @@ export type Config = Required<
   hasOnError: boolean;
   /** Returns `undefined` in a browser, and with a custom `readUnixMs`, which may run at another rate. */
   readSystemUptimeMs: () => number | undefined;
+  /** Returns `undefined` with a custom `readUnixMs`. */
+  readClockOrigin: () => ClockOrigin | undefined;
   /** The default schedule. */
   schedule: Schedule;
   /** By ID, starting with `schedule`. */
@@ -189,6 +194,7 @@ export function resolveConfig(options: ClientOptions): Config {
     .map((metric) => findSchedule(schedules, metric).maxLengthMs / GRACE_PERIOD_DIVISOR);
   const intervalMs = Math.min(graceFractionMs, ...epochFractionsMs);
   const metricsDigest = hashParts(...[...metricsById.keys()].sort().map(hexToBytes));
+  const instanceId = drawInteger(2 ** 31);
   return {
     destination: resolveDestination({
       relayUrls,
@@ -209,7 +215,7 @@ export function resolveConfig(options: ClientOptions): Config {
     maxSendDelayMs: Math.min(validateInteger("maxSendDelayMs", maxSendDelayMs, 0), graceFractionMs),
     hasSessionBudget: collectorUrls === undefined && options.maxSendDelayMs === undefined,
     budgetKey: `${sessionSchedule.numbering} ${bytesToHex(metricsDigest.subarray(0, 8))}`,
-    instanceId: drawInteger(2 ** 31),
+    instanceId,
     maxPendingCount: validateInteger("maxPendingCount", maxPendingCount, 1),
     store,
     transport,
@@ -220,6 +226,7 @@ export function resolveConfig(options: ClientOptions): Config {
     hasOnError: options.onError !== undefined,
     readUnixMs,
     readSystemUptimeMs: options.readUnixMs ? () => undefined : readNodeUptimeMs,
+    readClockOrigin: () => (options.readUnixMs ? undefined : readClockOrigin(instanceId)),
   };
 }
 
@@ -230,15 +237,6 @@ export function findSchedule(schedules: Schedule[], metric: Metric): Schedule {
     "config",
     `metric ${metric.name} has schedule ${metric.schedule}, expected one of namedSchedules`,
   );
-}
-
-/** Unlike `performance.now()`, this clock runs during sleep. An import would break browser bundles. */
-function readNodeUptimeMs(): number | undefined {
-  try {
-    return globalThis.process.getBuiltinModule("node:os").uptime() * 1000;
-  } catch {
-    return undefined;
-  }
 }
 
 function resolveDestination({

@@ -1,7 +1,7 @@
 /** One request to one server, with verification of its response. */
 
 import { hexToBytes } from "@noble/hashes/utils.js";
-import { convertError, StatusError } from "./errors.js";
+import { ClientError, convertError, StatusError } from "./errors.js";
 import { BlindedBatch, formatEvaluationPath } from "./protocol/oprf.js";
 import type { EpochKey } from "./state-data.js";
 import {
@@ -18,6 +18,8 @@ export const Status = {
   gone: 410,
 } as const;
 const MAX_DETAIL_CHARACTERS = 300;
+/** Twice the timeout. After a longer wait, the application was probably suspended, or the clock was set. */
+const MAX_RESPONSE_AGE_MS = 60_000;
 
 export type JsonObject = Record<string, unknown>;
 
@@ -55,6 +57,25 @@ export async function sendExchange<T>(
   } catch (error) {
     throw convertError("transport", `request to ${url} failed`, error);
   }
+}
+
+/** For a request that starts now, and whose response states the current time or epoch. */
+export function limitResponseAge<T>(exchange: Exchange<T>, readUnixMs: () => number): Exchange<T> {
+  const startMs = readUnixMs();
+  const decodeBody = (body: Uint8Array) => {
+    checkResponseAge(startMs, readUnixMs());
+    return exchange.decodeBody(body);
+  };
+  return { ...exchange, decodeBody };
+}
+
+export function checkResponseAge(startMs: number, nowMs: number): void {
+  const ageMs = Math.abs(nowMs - startMs);
+  if (ageMs <= MAX_RESPONSE_AGE_MS) return;
+  throw new ClientError(
+    "transport",
+    `the local clock moved by ${ageMs} ms during the request, expected at most ${MAX_RESPONSE_AGE_MS}`,
+  );
 }
 
 /** Returns the exchange with the randomness service that yields the OPRF output of each input. */

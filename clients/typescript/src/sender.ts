@@ -9,7 +9,7 @@ import {
 } from "./delivery-path.js";
 import { DirectPath } from "./direct/path.js";
 import { resetBackoffs } from "./entry-timers.js";
-import { ClientError, hasStatus } from "./errors.js";
+import { ClientError, hasStatus, StatusError } from "./errors.js";
 import { fetchFirstEpochWithKey } from "./key-destruction.js";
 import { deliverDuring } from "./overtaking.js";
 import { RelayPath } from "./relay/path.js";
@@ -38,6 +38,8 @@ export class Sender {
   private readonly timers: Timers;
   private readonly path: DeliveryPath;
   private hasNetworkChanged = false;
+  /** The latest announcement has not confirmed the local clock, on which totals depend. */
+  private hasUndatedTotals = false;
   /** They are not stored, so that one wrong announcement cannot end a metric for good. */
   private retiredMetricIds = new Set<string>();
 
@@ -142,10 +144,12 @@ export class Sender {
       state.hasUnassignedSingleValue() || state.totals.listDue(nowMs).length > 0;
     let announcement = this.timers.getAnnouncement(nowMs, needsRollover);
     let totals: Entry[] = [];
+    let timeError: ClientError | undefined;
     try {
       if (!announcement && state.needsCurrentEpoch(nowMs)) {
         announcement = await pass.getAnnouncement();
-        await this.decideSingleValues(announcement);
+        if (announcement.disputeError) throw announcement.disputeError;
+        timeError = await this.applyServiceTime(announcement, pass);
       }
     } finally {
       await this.stored.updateState((state) => {
@@ -162,22 +166,42 @@ export class Sender {
       [...state.listPendingEntries(), ...totals],
       announcement,
     );
-    const { usedSchedules } = this.config;
+    await this.assignMeasurements(pass, announcement, ids);
+    if (timeError) throw timeError;
+  }
+
+  private async assignMeasurements(
+    pass: Pass,
+    announcement: Announcement,
+    ids: Set<string>,
+  ): Promise<void> {
+    const { usedSchedules, sessionSchedule } = this.config;
+    const announced = listAnnouncedEpochs(announcement);
+    // The first schedule varies with the signed slot, so that a page that always closes within a round
+    // gets the randomness of each schedule in turn.
+    const { epoch, signed } = announced[sessionSchedule.id];
+    const rotation = epoch - sessionSchedule.getEpoch(0) + (signed?.slot ?? 0);
+    const schedules = usedSchedules.map(
+      (_, index) => usedSchedules[(index + rotation) % usedSchedules.length],
+    );
+    let refusal: StatusError | undefined;
     while (!pass.signal?.aborted && ids.size > 0) {
       const batches = await this.stored.updateState((state) =>
-        usedSchedules.map((schedule) => state.assignMeasurements(schedule, ids, MAX_BATCH_SIZE)),
+        schedules.map((schedule) => state.assignMeasurements(schedule, ids, MAX_BATCH_SIZE)),
       );
       // An evaluation's path names its schedule, so each schedule gets one, and all have the same size.
       const elementCount = Math.max(...batches.map((batch) => batch?.inputs.length ?? 0));
-      if (elementCount === 0) return;
-      for (const [index, { id }] of usedSchedules.entries()) {
-        const { key, inputs } = batches[index] ?? {
-          key: listAnnouncedEpochs(announcement)[id],
-          inputs: [],
-        };
-        await this.fetchRandomness(key, inputs, elementCount);
+      if (elementCount === 0 || refusal) break;
+      for (const [index, { id }] of schedules.entries()) {
+        const { key, inputs } = batches[index] ?? { key: announced[id], inputs: [] };
+        await this.fetchRandomness(key, inputs, elementCount).catch((error: unknown) => {
+          // A schedule whose key is unavailable must not hold up the others.
+          if (!(error instanceof StatusError) || error.retryAfterMs > 0) throw error;
+          refusal = error;
+        });
       }
     }
+    if (refusal) throw refusal;
   }
 
   private async fetchRandomness(
@@ -221,7 +245,7 @@ export class Sender {
   private async pinCurrentEpoch(nowMs: number): Promise<Announcement> {
     const announcement = await this.path.fetchAnnouncement();
     const isPinned = await this.stored.updateState((state) => {
-      state.pinEpochs(announcement, nowMs);
+      this.hasUndatedTotals = state.pinEpochs(announcement, nowMs);
       state.dropRetiredMetrics(announcement.retiredMetricIds);
       return state.isEnabled();
     });
@@ -230,14 +254,33 @@ export class Sender {
     return announcement;
   }
 
-  private async decideSingleValues(announcement: Announcement): Promise<void> {
-    if (!this.path.fetchServiceTime || this.path.exceedsBudget) return;
-    if (!(await this.stored.readState()).hasUndecidedSingleValue()) return;
-    const timeMs = await this.path.fetchServiceTime(announcement);
-    await this.stored.updateState((state) => {
-      for (const { epoch } of listAnnouncedEpochs(announcement))
-        state.expireSingleValues(epoch, [timeMs, timeMs]);
+  /**
+   * Asks a replica for the time if single values or totals depend on it. Without an answer, the signed
+   * slot decides the single values, and the totals wait. Returns the error if some of those are due.
+   */
+  private async applyServiceTime(
+    announcement: Announcement,
+    pass: Pass,
+  ): Promise<ClientError | undefined> {
+    if (!this.path.fetchServiceTime || this.path.exceedsBudget) return undefined;
+    const state = await this.stored.readState();
+    const hasSingleValue = state.hasUndecidedSingleValue();
+    if (!hasSingleValue && !this.hasUndatedTotals) return undefined;
+    // A retry has no deadline, because the link may only be slow.
+    const hasDeadline =
+      !hasSingleValue && state.listPendingEntries().length > 0 && !this.timers.hasFailedStep();
+    const { timeMs, localMs, error } = await this.path.fetchServiceTime(announcement, hasDeadline);
+    const hasDueTotals = await this.stored.updateState((state) => {
+      const nowMs = this.config.readUnixMs();
+      const serviceMs = timeMs + nowMs - localMs;
+      for (const { epoch } of listAnnouncedEpochs(announcement)) {
+        state.expireSingleValues(epoch, [serviceMs, serviceMs]);
+        if (!error) state.finishPeriods(epoch, timeMs - localMs);
+      }
+      return state.totals.listDue(nowMs).length > 0;
     });
+    if (error && !hasDueTotals) pass.reportError(error);
+    return hasDueTotals ? error : undefined;
   }
 
   /** Includes assigned measurements, because the announcement may have closed their epoch. */

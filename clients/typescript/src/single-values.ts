@@ -48,20 +48,20 @@ export function checkAge(
 }
 
 /**
- * Returns the time of the replica whose `keys` arrived at `nowMs`, unless it is far from `epoch`. The
- * local clock supplies the fraction of a second.
+ * Returns the time of the replica at `nowMs`, unless it is far from `epoch`. The client has requested
+ * `keys` at `startMs`. A local clock that this time does not refute is right.
  */
 export function readServiceTimeMs(
   keys: JsonObject,
   schedule: Schedule,
   epoch: number,
-  nowMs: number,
+  [startMs, nowMs]: TimeBounds,
 ): number | undefined {
   const secondMs = Number(keys.unix_time_s) * 1000;
   const epochMs = clampTime(secondMs, schedule.getStartMs(epoch), schedule.getStartMs(epoch + 1));
-  return Math.abs(epochMs - secondMs) <= MAX_CLOCK_ERROR_MS
-    ? clampTime(nowMs, secondMs, secondMs + 999)
-    : undefined;
+  if (!(Math.abs(epochMs - secondMs) <= MAX_CLOCK_ERROR_MS)) return undefined;
+  const isRight = startMs <= secondMs + 999 && secondMs <= nowMs;
+  return isRight ? nowMs : clampTime(nowMs, secondMs, secondMs + 999);
 }
 
 export function clampTime(timeMs: number, earliestMs: number, latestMs: number): number {

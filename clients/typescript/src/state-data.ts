@@ -11,14 +11,7 @@ export interface StateData {
   epochsByNumbering: Partial<Record<string, EpochState[]>>;
   /** In recording order. */
   entries: Entry[];
-  aggregates?: {
-    /** `StateData.enableCount` at their creation or at a later `enable`. */
-    enableCount: number;
-    /** In the order of their creation. */
-    totals: Total[];
-    /** By `Schedule.numbering`, what a wrong clock lacked at the latest announcement. */
-    clockOffsets: Partial<Record<string, { offsetMs: number; measuredMs: number }>>;
-  };
+  aggregates?: Aggregates;
   /** An earlier state was lost. It may have held a secret for the first epoch of any schedule. */
   hasLostSecret: boolean;
   isDisabled: boolean;
@@ -36,7 +29,20 @@ export interface StateData {
   hasUnreportedLoss?: boolean;
 }
 
-/** The aggregate of one metric and its leading values in one epoch. */
+export interface Aggregates {
+  /** `StateData.enableCount` at their creation or at a later `enable`. */
+  enableCount: number;
+  /** In the order of their calls. */
+  totals: Total[];
+  /** By `Schedule.numbering`. */
+  timelines?: Partial<Record<string, TimelineData>>;
+  /** The local time at which collection resumed after an opt-out or a lost state. */
+  gapEndMs?: number;
+  /** Only an earlier release, whose pages may share the state, reads it. */
+  clockOffsets: object;
+}
+
+/** A part of the aggregate of one metric and its leading values in one epoch. */
 export interface Total {
   id: string;
   /** Identifies its latest change, so that a call whose write has failed can be retracted. */
@@ -44,13 +50,55 @@ export interface Total {
   metricId: string;
   metricName: string;
   numbering: string;
+  /** It is an estimate while the part has a `binId`. */
   epoch: number;
-  /** The time of its first call and the epoch pinned then, unless the services have announced `epoch`. */
+  /** The bin of its calls, until they are dated. */
+  binId?: number;
+  /** An earlier release has this instead of `binId`: the time of the first call and the epoch pinned then. */
   unconfirmed?: { startMs: number; pinnedEpoch?: number };
-  /** What the report would have if the period ended now. */
+  /** The values of the report. The last one of a count or a sum is set from `number` when it is read. */
   values: string[];
   /** The count, the sum or the maximum. */
   number: number;
+  /** A client that has made one of its calls has an `onDrop` callback. */
+  hasOnDrop?: boolean;
+}
+
+/** The times of one schedule's calls of `add` and `set`. */
+export interface TimelineData {
+  /** The calls since `reading`, in their order. */
+  bins: Bin[];
+  reading?: ClockReading;
+  /** An opt-out or a lost state has erased calls. That ended at the start of the first bin. */
+  hasGap?: true;
+  /** The totals of this epoch and of earlier ones may lack calls, so they are never reported. */
+  incompleteEpoch?: number;
+}
+
+/** When a sequence of calls took place. */
+export interface Bin {
+  id: number;
+  /** The local times of the first and the last call, without any correction. */
+  firstMs: number;
+  lastMs: number;
+  /** The epoch that was pinned at the first call, and so had started. */
+  minEpoch?: number;
+  origin?: ClockOrigin;
+}
+
+/** One comparison of the local clock with that of the services. */
+export interface ClockReading {
+  localMs: number;
+  /** The time of the services minus `localMs`. */
+  offsetMs: number;
+}
+
+/** Two of them are comparable if they have the same `instanceId` or `bootId`. */
+export interface ClockOrigin {
+  /** The local time minus the uptime, which changes when the clock is set. */
+  originMs: number;
+  instanceId: number;
+  bootId?: string;
 }
 
 /** Equal measurements. */
@@ -133,6 +181,8 @@ export interface Entry {
   instanceId?: number;
   /** For a metric with one value per epoch, that client's `performance.now()` at the recording. */
   uptimeMs?: number;
+  /** For such a metric, this shows a later process that the clock was set back, if it has a `bootId`. */
+  origin?: ClockOrigin;
   /** For any other metric, the system's uptime at the recording, if that client can read it. */
   systemUptimeMs?: number;
   /** That client has an `onDrop` callback. */

@@ -7,6 +7,7 @@
 
 import { bytesToHex, hexToBytes, randomBytes } from "@noble/hashes/utils.js";
 import { findSchedule, type Config, type DroppedMeasurement, type DropReason } from "./config.js";
+import { MAX_PLAUSIBLE_AGE_MS, measureStepMs } from "./dating.js";
 import { listAnnouncedEpochs, type AnnouncedEpoch, type Announcement } from "./delivery-path.js";
 import { ClientError } from "./errors.js";
 import { countEntries } from "./history.js";
@@ -21,8 +22,10 @@ import {
 } from "./protocol/schedule.js";
 import { isSampled } from "./protocol/seal.js";
 import {
+  advanceFinalSession,
   advanceFirstRunSession,
   createSessionBudget,
+  getFinalStartMs,
   observeActivity,
   observeSession,
   type LaterWindows,
@@ -40,7 +43,7 @@ import type {
   UnansweredUpload,
 } from "./state-data.js";
 import { isTest } from "./test-mode.js";
-import { MAX_PLAUSIBLE_AGE_MS, Totals } from "./totals.js";
+import { Totals } from "./totals.js";
 
 /** The maximum age of a measurement that the session budget may have deferred. It covers monthly use. */
 const DEFERRED_EPOCH_COUNT = 5;
@@ -71,8 +74,8 @@ export class State {
     private readonly config: Config,
   ) {
     this.numbering = config.schedule.numbering;
-    this.totals = new Totals(data, config, ({ metricName }, reason) => {
-      if (config.hasOnDrop) this.drops.push({ metricName, reason });
+    this.totals = new Totals(data, config, ({ metricName, hasOnDrop }, reason) => {
+      if (config.hasOnDrop || hasOnDrop) this.drops.push({ metricName, reason });
     });
   }
 
@@ -94,10 +97,13 @@ export class State {
     }
   }
 
+  /** The totals of the current periods lack the calls during an opt-out, so they will be dropped. */
   enable(): void {
+    const wasDisabled = this.data.isDisabled;
     this.data.isDisabled = false;
     this.data.enableCount = (this.data.enableCount ?? 0) + 1;
     if (this.data.aggregates) this.data.aggregates.enableCount = this.data.enableCount;
+    if (wasDisabled) this.totals.endGap();
   }
 
   /** Adds to `drops` those that an earlier process may not have reported. */
@@ -182,6 +188,9 @@ export class State {
       const budget = this.getSessionBudget();
       observeActivity(budget, this.config, nowMs);
       advanceFirstRunSession(budget, nowMs);
+      const endMs = this.findSingleValueEndMs(metric, nowMs);
+      if (endMs !== undefined && this.data.entries.every(({ metricId }) => metricId !== metric.id))
+        advanceFinalSession(budget, this.config, endMs);
     }
     this.data.entries.push(entry);
     return entry.id;
@@ -200,6 +209,7 @@ export class State {
       isDeferrable: this.config.hasSessionBudget,
       instanceId: this.config.instanceId,
       uptimeMs: metric.mode === "all_values" ? undefined : performance.now(),
+      origin: metric.mode === "all_values" ? undefined : this.config.readClockOrigin(),
       // A virtual machine's pause stops this clock too, and must not move a single value to a later epoch.
       systemUptimeMs: metric.mode === "all_values" ? this.config.readSystemUptimeMs() : undefined,
       hasOnDrop: this.config.hasOnDrop,
@@ -232,14 +242,44 @@ export class State {
     );
   }
 
-  /** Pins the current epochs, and retires the epochs that have closed. */
-  pinEpochs(announcement: Announcement, nowMs: number): void {
-    if (this.data.isDisabled) return;
+  /**
+   * Pins the current epochs, and retires the epochs that have closed. Returns whether totals wait for
+   * `finishPeriods` with the time of a replica.
+   */
+  pinEpochs(announcement: Announcement, nowMs: number): boolean {
+    if (this.data.isDisabled) return false;
     const { standbyKey, metricList } = announcement;
     if (standbyKey) this.data.activeStandbyKey = standbyKey;
     if (metricList) this.setMetricList(metricList);
     for (const entry of this.listPendingEntries()) entry.numbering ??= this.numbering;
-    for (const announced of listAnnouncedEpochs(announcement)) this.pinEpoch(announced, nowMs);
+    let needsServiceTime = false;
+    for (const announced of listAnnouncedEpochs(announcement)) {
+      const schedule = this.getSchedule(announced.epoch);
+      this.pinEpoch(announced, nowMs);
+      const offsetMs = this.totals.findClockOffsetMs(schedule, announced);
+      if (offsetMs !== undefined) this.finishPeriods(announced.epoch, offsetMs);
+      else needsServiceTime ||= this.totals.hasTotals(schedule);
+    }
+    return needsServiceTime;
+  }
+
+  /** Dates the calls, and queues the totals of the epoch before `epoch`, if that is the pinned one. */
+  finishPeriods(epoch: number, clockOffsetMs: number): void {
+    const [schedule, recordedMs] = [this.getSchedule(epoch), this.config.readUnixMs()];
+    if (this.data.isDisabled || epoch !== this.getPinnedEpoch(schedule)) return;
+    for (const total of this.totals.finishPeriods(schedule, clockOffsetMs)) {
+      const { id, metricId, metricName, numbering, values, hasOnDrop } = total;
+      const timing = { numbering, recordedMs, recordedEpoch: epoch };
+      this.data.entries.push({
+        id,
+        metricId,
+        metricName,
+        ...timing,
+        hasOnDrop,
+        isTotal: true,
+        values,
+      });
+    }
   }
 
   private pinEpoch(announced: AnnouncedEpoch, nowMs: number): void {
@@ -279,12 +319,6 @@ export class State {
         this.eraseSecrets(earlier.epoch);
       }
     }
-    const recordedMs = this.config.readUnixMs();
-    for (const total of this.totals.finishPeriods(schedule, announced, recordedMs)) {
-      const { id, metricId, metricName, numbering, values } = total;
-      const timing = { numbering, recordedMs, recordedEpoch: epoch };
-      this.data.entries.push({ id, metricId, metricName, ...timing, isTotal: true, values });
-    }
     this.expireSingleValues(epoch, serviceMs);
     this.removeUnusedEpochs();
   }
@@ -295,10 +329,13 @@ export class State {
     if (epoch !== this.getPinnedEpoch(schedule)) return;
     const [startMs, nowMs] = [schedule.getStartMs(epoch), this.config.readUnixMs()];
     for (const entry of this.listUndecidedSingleValues(schedule)) {
+      // The end of a virtual machine's pause looks like a forward step, so only a backward one counts.
+      const stepMs = measureStepMs(entry.origin, this.config.readClockOrigin()) ?? 0;
+      const recordedMs = entry.recordedMs + (stepMs < -CLOCK_TOLERANCE_MS ? stepMs : 0);
       const isCurrent =
         !entry.isTotal &&
         (this.isRestoredSingleValue(entry)
-          ? checkRestoredTime(entry.recordedMs, startMs, serviceMs, nowMs)
+          ? checkRestoredTime(recordedMs, startMs, serviceMs, nowMs)
           : checkAge(this.measureOwnAgeMs(entry), startMs, serviceMs, nowMs));
       if (isCurrent) Object.assign(entry, { recordedEpoch: epoch, isRedundant: undefined });
       else if (isCurrent === false || serviceMs[0] === serviceMs[1])
@@ -310,6 +347,14 @@ export class State {
     return this.listPendingEntries().some(
       (entry) => this.getMetric(entry).mode !== "all_values" && entry.epoch === undefined,
     );
+  }
+
+  /** Whether a single value waits in the time of a final session. */
+  hasExpiringSingleValue(nowMs: number): boolean {
+    return this.listPendingEntries().some((entry) => {
+      const endMs = this.findSingleValueEndMs(this.getMetric(entry), nowMs) ?? Infinity;
+      return !entry.isRedundant && getFinalStartMs(this.config, endMs) <= nowMs;
+    });
   }
 
   /** Whether `expireSingleValues` needs the exact time of the services. */
@@ -598,6 +643,17 @@ export class State {
         ({ metricId, epoch }) => metricId === id && epoch === pinned.epoch,
       )
     );
+  }
+
+  /** Returns the end of the pinned epoch, if the local clock is in it and it can take a single value. */
+  private findSingleValueEndMs(metric: Metric, nowMs: number): number | undefined {
+    const schedule = findSchedule(this.config.schedules, metric);
+    const pinned = this.getEpochs(schedule.numbering).at(-1);
+    return metric.mode !== "all_values" &&
+      pinned?.secrets &&
+      pinned.epoch === schedule.getEpoch(nowMs)
+      ? schedule.getStartMs(pinned.epoch + 1)
+      : undefined;
   }
 
   private isHeld(epoch: number): boolean {

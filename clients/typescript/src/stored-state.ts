@@ -1,7 +1,7 @@
 /** Transactions on the state. */
 
 import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
-import { findSchedule, type Config } from "./config.js";
+import type { Config } from "./config.js";
 import { ClientError, convertError } from "./errors.js";
 import type { Recording } from "./recording.js";
 import { RedundantEntries } from "./redundancy.js";
@@ -115,8 +115,7 @@ export class StoredState {
           call.entryIds.push(state.pushMeasurement(metric, values, call.nowMs));
           continue;
         }
-        const pinnedEpoch = state.getPinnedEpoch(findSchedule(this.config.schedules, metric));
-        const update = state.totals.updateTotal(recording, pinnedEpoch, call.nowMs);
+        const update = state.totals.updateTotal(recording, call.nowMs);
         if (update) call.updates.push(update);
       }
     } catch (error) {
@@ -178,7 +177,10 @@ export class StoredState {
         retractedCalls = [...this.retractedCalls];
         const redundantIds = this.redundant.insertEntries(data);
         state = this.createState(data);
-        if (!decoded) state.isLost = data.hasUnreportedLoss = true;
+        if (!decoded) {
+          state.isLost = data.hasUnreportedLoss = true;
+          state.totals.endGap();
+        }
         output = applyTransition(state);
         if (state.drops.length > 0) (data.unreportedDrops ??= {})[updateId] = state.drops;
         commitRedundantEntries = this.redundant.extractEntries(data, redundantIds);

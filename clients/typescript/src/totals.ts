@@ -3,23 +3,20 @@
  *
  * A total is final only when its epoch has ended, and that epoch's key is then destroyed. So it becomes
  * a measurement of the following epoch, and of no other: servers label it by that distance.
+ *
+ * Until then it is stored in *parts*: one for the dated calls, and one for each bin of `timeline.ts`.
  */
 
 import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
 import { findSchedule, type Config, type DropReason } from "./config.js";
+import { isClockWrong } from "./dating.js";
 import type { AnnouncedEpoch } from "./delivery-path.js";
 import { ClientError } from "./errors.js";
 import type { Metric } from "./protocol/metric.js";
 import { MAX_CLOCK_ERROR_MS, parseNumbering, type Schedule } from "./protocol/schedule.js";
 import type { Recording } from "./recording.js";
-import type { StateData, Total } from "./state-data.js";
-
-/** A clock that was reset, as to 1970, is far more likely than a profile that was offline for longer. */
-export const MAX_PLAUSIBLE_AGE_MS = 5 * 365 * 86_400_000;
-/** Two periods can still count. The others are for a clock that is wrong in some runs. */
-const MAX_PERIOD_COUNT = 4;
-/** How often in an epoch the error of a wrong clock is measured again. */
-const CLOCK_CHECK_COUNT = 7;
+import type { Aggregates, Bin, StateData, Total } from "./state-data.js";
+import { Timeline } from "./timeline.js";
 
 /** What undoes an update, unless another has followed it. */
 export interface TotalUpdate {
@@ -27,85 +24,84 @@ export interface TotalUpdate {
   previous?: Total;
 }
 
-/** Each client finishes only the totals of its own metrics, because pages with others may share them. */
+/**
+ * Pages with other metrics may share the totals. Each client dates all calls of its schedules, but
+ * combines and finishes only the totals of its own metrics.
+ */
 export class Totals {
   constructor(
     private readonly data: StateData,
     private readonly config: Config,
     private readonly reportDrop: (total: Total, reason: DropReason) => void,
   ) {
+    if (data.isDisabled) delete data.aggregates;
     // A page of release 0.3.1 does not erase them at an opt-out.
-    if (data.isDisabled || data.aggregates?.enableCount !== (data.enableCount ?? 0))
-      delete data.aggregates;
+    if (data.aggregates && data.aggregates.enableCount !== (data.enableCount ?? 0)) this.endGap();
+    for (const total of this.listAll()) this.migrateTotal(total);
   }
 
+  /** Notes that collection resumes now, after an opt-out or a lost state has erased calls. */
+  endGap(): void {
+    delete this.data.aggregates;
+    if (!this.data.isDisabled) this.getAggregates().gapEndMs = this.config.readUnixMs();
+  }
+
+  /** Returns the parts of all totals, in the order of their calls. */
   listAll(): Total[] {
     return this.data.aggregates?.totals ?? [];
   }
 
+  /** Returns the totals of this client's metrics, by the estimated epochs of their calls. */
   listOwn(): Total[] {
-    return this.listAll().filter(({ metricId, numbering }) => {
-      const metric = this.config.metricsById.get(metricId);
-      return metric && findSchedule(this.config.schedules, metric).numbering === numbering;
-    });
+    const parts = this.listAll().filter((part) => this.findMetric(part));
+    return this.combineParts(parts).flatMap((total) => this.encodeIfValid(total) ?? []);
   }
 
   /** Returns the totals whose period appears to have ended. */
   listDue(nowMs: number): Total[] {
-    return this.listOwn().filter(
-      ({ epoch, numbering }) => epoch < this.estimateEpoch(numbering, nowMs),
-    );
+    const isDue = ({ epoch, numbering }: Total) =>
+      epoch < this.getTimeline(numbering).estimateEpoch(nowMs, this.getPinnedEpoch(numbering));
+    const epochs = new Map(this.listAll().map((part) => [`${part.numbering} ${part.epoch}`, part]));
+    return [...epochs.values()].some(isDue) ? this.listOwn().filter(isDue) : [];
   }
 
-  /** Whether a period has ended, or depends on a clock that the services have not checked lately. */
+  /** Whether a period has ended, or the totals depend on a clock that needs a reading. */
   needsAnnouncement(nowMs: number): boolean {
-    const isUnchecked = ({ unconfirmed, numbering }: Total) => {
-      if (unconfirmed) return true;
-      const offset = this.data.aggregates?.clockOffsets[numbering];
-      if (!offset) return false;
-      const ageMs = nowMs - offset.measuredMs;
-      return ageMs < 0 || ageMs * CLOCK_CHECK_COUNT >= parseNumbering(numbering).maxLengthMs;
-    };
-    return this.listOwn().some(isUnchecked) || this.listDue(nowMs).length > 0;
+    const needsReading = ({ numbering }: Schedule) =>
+      this.listAll().some((part) => part.numbering === numbering && this.findMetric(part)) &&
+      this.getTimeline(numbering).needsReading(this.getPinnedEpoch(numbering), nowMs);
+    return this.config.schedules.some(needsReading) || this.listDue(nowMs).length > 0;
   }
 
   /** Applies a call of `add` or `set`. Returns `undefined` if that changes nothing. */
-  updateTotal(
-    { metric, values, number = 0 }: Recording,
-    pinnedEpoch: number | undefined,
-    nowMs: number,
-  ): TotalUpdate | undefined {
+  updateTotal({ metric, values, number = 0 }: Recording, nowMs: number): TotalUpdate | undefined {
     const { numbering } = findSchedule(this.config.schedules, metric);
-    const [epoch, updateId] = [this.estimateEpoch(numbering, nowMs), bytesToHex(randomBytes(6))];
+    const [timeline, updateId] = [this.getTimeline(numbering), bytesToHex(randomBytes(6))];
+    const minEpoch = this.getPinnedEpoch(numbering);
+    const created = timeline.createBin(nowMs, minEpoch, this.config.readClockOrigin());
     const later: Total = {
       id: updateId,
       updateId,
       metricId: metric.id,
       metricName: metric.name,
       numbering,
-      epoch,
-      unconfirmed: epoch === pinnedEpoch ? undefined : { startMs: nowMs, pinnedEpoch },
+      epoch: timeline.estimateEpoch(nowMs, minEpoch),
       values,
       number,
+      hasOnDrop: this.config.hasOnDrop || undefined,
     };
-    const peers = this.listAll().filter((total) => haveSamePeriod(total, later));
-    const previous = peers.find((total) => haveSameLeadingValues(metric, total, later));
-    if (previous) {
-      const merged = mergeTotals(metric, previous, later);
-      if (JSON.stringify(merged) === JSON.stringify(previous)) return undefined;
-      this.replaceTotal(previous, { ...merged, updateId });
-      return { updateId, previous };
-    }
-    const { maxPendingCount } = this.config;
-    if (peers.length >= maxPendingCount) {
-      const message = `the totals of metric ${metric.name} have reached maxPendingCount ${maxPendingCount}`;
-      throw new ClientError("queue_full", message);
-    }
-    this.getAggregates().totals.push(later);
-    const totals = this.listAll().filter((total) => total.numbering === numbering);
-    if (new Set(totals.map((total) => total.epoch)).size > MAX_PERIOD_COUNT)
-      this.dropTotals("expired", (own) => totals.includes(own) && own.epoch === totals[0].epoch);
-    return { updateId };
+    this.checkTotal(metric, later);
+    const concurrent = timeline
+      .listConcurrentBinIds(created)
+      .map((binId) => this.findPart({ ...later, binId }))
+      .find(Boolean);
+    if (concurrent && absorbsTotal(metric, concurrent, later)) return undefined;
+    later.binId = this.insertBin(numbering, timeline, created).id;
+    const previous = this.findPart(later);
+    if (previous)
+      this.replaceTotal(previous, { ...mergeTotals(metric, previous, later), updateId });
+    else this.getAggregates().totals.push(later);
+    return { updateId, previous };
   }
 
   retractUpdate({ updateId, previous }: TotalUpdate): void {
@@ -114,65 +110,158 @@ export class Totals {
   }
 
   /**
-   * Gives each total of `schedule` its epoch by the time of the services. Removes and returns those of
-   * the epoch before the announced one, and drops earlier ones.
+   * Returns the local clock's offset if `announced` has it, or confirms that clock. A signed slot is only
+   * a lower bound of the time, so it never corrects the clock.
    */
-  finishPeriods(schedule: Schedule, announced: AnnouncedEpoch, nowMs: number): Total[] {
-    if (![...this.config.metricsById.values()].some(({ aggregate }) => aggregate)) return [];
-    const hasNewOffset = this.observeClockOffset(schedule, announced, nowMs);
-    const own = this.listOwn().filter(({ numbering }) => numbering === schedule.numbering);
-    const kept: Total[] = [];
-    for (const { unconfirmed, ...total } of own) {
-      if (unconfirmed) {
-        const { startMs, pinnedEpoch = 0 } = unconfirmed;
-        const epoch = hasNewOffset ? this.estimateEpoch(total.numbering, startMs) : total.epoch;
-        const isAgeKnown = startMs <= nowMs && nowMs - startMs <= MAX_PLAUSIBLE_AGE_MS;
-        // Any other epoch shows that the clock was set since, so the age is unknown.
-        const isPossible = isAgeKnown && pinnedEpoch <= epoch && epoch < announced.epoch;
-        total.epoch = isPossible ? epoch : announced.epoch;
-      }
-      if (total.epoch < announced.epoch - 1 || !this.insertTotal(kept, total))
-        this.reportDrop(total, "expired");
-    }
-    const ownSet = new Set(own);
-    this.setTotals([
-      ...this.listAll().filter((total) => !ownSet.has(total)),
-      ...kept.filter(({ epoch }) => epoch >= announced.epoch),
-    ]);
-    return kept.filter(({ epoch }) => epoch < announced.epoch);
+  findClockOffsetMs(schedule: Schedule, announced: AnnouncedEpoch): number | undefined {
+    const { epoch, serviceMs, clockOffsetMs } = announced;
+    const nowMs = this.config.readUnixMs();
+    const isConfirmed =
+      schedule.getEpoch(nowMs) <= epoch &&
+      epoch <= schedule.getAnnouncedEpoch(nowMs) &&
+      serviceMs[0] - MAX_CLOCK_ERROR_MS <= nowMs &&
+      nowMs <= serviceMs[1] &&
+      !isClockWrong(this.getTimeline(schedule.numbering).data.reading);
+    return clockOffsetMs ?? (isConfirmed ? 0 : undefined);
   }
 
-  /** No announcement finishes the totals of other metrics or schedules, so the clock expires them. */
-  expireOtherTotals(nowMs: number): void {
-    const own = new Set(this.listOwn());
-    this.dropTotals(
-      "expired",
-      (total) => !own.has(total) && total.epoch + 1 < this.estimateEpoch(total.numbering, nowMs),
+  hasTotals({ numbering }: Schedule): boolean {
+    return this.listAll().some((part) => part.numbering === numbering);
+  }
+
+  /**
+   * Dates the calls of `schedule`, given the local clock's offset in the pinned epoch. Then removes and
+   * returns the totals of the epoch before it, and drops earlier and incomplete ones.
+   */
+  finishPeriods(schedule: Schedule, offsetMs: number): Total[] {
+    const { metricsById, readUnixMs, readClockOrigin, readSystemUptimeMs } = this.config;
+    const [{ numbering }, localMs] = [schedule, readUnixMs()];
+    const currentEpoch = this.getPinnedEpoch(numbering) ?? -1;
+    const isNeeded = this.hasTotals(schedule) || [...metricsById.values()].some((m) => m.aggregate);
+    // A later epoch may have started since the announcement.
+    if (!isNeeded || schedule.getEpoch(localMs + offsetMs) > currentEpoch) return [];
+    const timeline = this.storeTimeline(numbering, this.getTimeline(numbering));
+    const epochs = timeline.dateCalls({
+      currentEpoch,
+      reading: { localMs, offsetMs },
+      origin: readClockOrigin(),
+      hasSystemUptime: readSystemUptimeMs() !== undefined,
+    });
+    this.movePartsTo(numbering, ({ binId, epoch }) =>
+      binId === undefined ? undefined : { binId: undefined, epoch: epochs.get(binId) ?? epoch },
     );
+    const hasEnded = (total: Total) =>
+      total.numbering === numbering && total.epoch < currentEpoch && !!this.findMetric(total);
+    const ended = this.listAll().filter(hasEnded);
+    this.setTotals(this.listAll().filter((total) => !hasEnded(total)));
+    const minEpoch = Math.max(currentEpoch - 1, (timeline.data.incompleteEpoch ?? -1) + 1);
+    return ended.flatMap((total) => {
+      const encoded = total.epoch >= minEpoch ? this.encodeIfValid(total) : undefined;
+      if (!encoded) this.reportDrop(total, "expired");
+      return encoded ?? [];
+    });
   }
 
-  dropTotals(reason: DropReason, shouldDrop: (total: Total) => boolean): void {
-    for (const total of this.listAll().filter(shouldDrop)) this.reportDrop(total, reason);
-    this.setTotals(this.listAll().filter((total) => !shouldDrop(total)));
+  /** Drops the totals of other metrics that can no longer count. */
+  expireOtherTotals(nowMs: number): void {
+    this.dropTotals("expired", (part) => {
+      const { numbering, epoch, binId } = part;
+      if (this.findMetric(part)) return false;
+      // No service announces another schedule to this client, so the local clock decides there.
+      return this.config.schedules.some((schedule) => schedule.numbering === numbering)
+        ? binId === undefined && epoch + 1 < (this.getPinnedEpoch(numbering) ?? epoch)
+        : epoch + 1 < this.getTimeline(numbering).estimateEpoch(nowMs);
+    });
+  }
+
+  dropTotals(reason: DropReason, shouldDrop: (part: Total) => boolean): void {
+    for (const total of this.combineParts(this.listAll().filter(shouldDrop)))
+      this.reportDrop(total, reason);
+    this.setTotals(this.listAll().filter((part) => !shouldDrop(part)));
   }
 
   setTotals(totals: Total[]): void {
     if (this.data.aggregates) this.data.aggregates.totals = totals;
   }
 
-  /** Returns false if the merged total does not fit in its attribute. */
-  private insertTotal(totals: Total[], later: Total): boolean {
-    const metric = this.config.metricsById.get(later.metricId);
-    if (!metric) return false;
-    const index = totals.findIndex(
-      (total) => haveSamePeriod(total, later) && haveSameLeadingValues(metric, total, later),
+  /** Throws unless the period that appears to be that of `later` can take it. */
+  private checkTotal(metric: Metric, later: Total): void {
+    const { metricId, numbering, epoch } = later;
+    const parts = this.listAll().filter(
+      (part) => part.metricId === metricId && part.numbering === numbering && part.epoch === epoch,
     );
+    const [totals, key] = [this.combineParts([...parts, later]), this.formatKey(later)];
+    const { maxPendingCount } = this.config;
+    if (totals.length > maxPendingCount && parts.every((part) => this.formatKey(part) !== key)) {
+      const message = `the totals of metric ${metric.name} have reached maxPendingCount ${maxPendingCount}`;
+      throw new ClientError("queue_full", message);
+    }
+    encodeTotal(metric, totals.find((total) => this.formatKey(total) === key) ?? later);
+  }
+
+  /** Returns the latest part with the bin, the period and the leading values of `other`. */
+  private findPart(other: Total): Total | undefined {
+    const key = this.formatKey(other);
+    return this.listAll().findLast(
+      (part) =>
+        part.binId === other.binId &&
+        part.metricId === other.metricId &&
+        this.formatKey(part) === key,
+    );
+  }
+
+  private insertBin(numbering: string, timeline: Timeline, created: Bin): Bin {
+    return this.storeTimeline(numbering, timeline).insertBin(created, (source, target) => {
+      const epoch = timeline.estimateEpoch(target.lastMs, target.minEpoch);
+      this.movePartsTo(numbering, ({ binId }) =>
+        binId === source.id || binId === target.id ? { binId: target.id, epoch } : undefined,
+      );
+    });
+  }
+
+  /** Changes the parts for which `findTarget` has a result, and combines those that then coincide. */
+  private movePartsTo(
+    numbering: string,
+    findTarget: (part: Total) => Pick<Total, "binId" | "epoch"> | undefined,
+  ): void {
+    for (const part of this.listAll()) {
+      const target = part.numbering === numbering && findTarget(part);
+      // A retraction would restore the previous bin.
+      if (target) Object.assign(part, target, { updateId: "" });
+    }
+    const formatGroup = (part: Total) =>
+      this.findMetric(part) ? `${part.binId} ${this.formatKey(part)}` : part.id;
+    this.setTotals(this.combineParts(this.listAll(), formatGroup));
+  }
+
+  /** Merges the `parts` of each group. Of another client's metric, it only keeps the first. */
+  private combineParts(parts: Total[], formatGroup = (part: Total) => this.formatKey(part)) {
+    const totals = new Map<string, Total>();
+    for (const part of parts) {
+      const [group, metric] = [formatGroup(part), this.findMetric(part)];
+      const earlier = totals.get(group);
+      if (!earlier) totals.set(group, part);
+      else if (metric) totals.set(group, { ...mergeTotals(metric, earlier, part), updateId: "" });
+    }
+    return [...totals.values()];
+  }
+
+  /**
+   * Returns what the parts of one total have in common. A metric with one value per epoch has one total,
+   * which takes the leading values of the deciding call.
+   */
+  private formatKey(part: Total): string {
+    const hasOneTotal = (this.findMetric(part)?.mode ?? "all_values") !== "all_values";
+    const leadingValues = hasOneTotal ? [] : part.values.slice(0, -1);
+    return JSON.stringify([part.metricId, part.numbering, part.epoch, leadingValues]);
+  }
+
+  private encodeIfValid(total: Total): Total | undefined {
+    const metric = this.findMetric(total);
     try {
-      if (index < 0) totals.push(later);
-      else totals[index] = mergeTotals(metric, totals[index], later);
-      return true;
+      return metric && encodeTotal(metric, total);
     } catch {
-      return false;
+      return undefined;
     }
   }
 
@@ -181,29 +270,48 @@ export class Totals {
     totals.splice(totals.indexOf(total), 1, ...(replacement ? [replacement] : []));
   }
 
-  /** Returns the epoch of a local time, after correcting the clock's known error. */
-  private estimateEpoch(numbering: string, localMs: number): number {
-    const offsetMs = this.data.aggregates?.clockOffsets[numbering]?.offsetMs ?? 0;
-    return parseNumbering(numbering).getEpoch(localMs + offsetMs);
+  /** Gives a bin to a total that an earlier release has not dated. */
+  private migrateTotal(total: Total): void {
+    if (!total.unconfirmed) return;
+    const { numbering, unconfirmed } = total;
+    const timeline = this.storeTimeline(numbering, this.getTimeline(numbering));
+    const { bins } = timeline.data;
+    const created = timeline.createBin(unconfirmed.startMs, unconfirmed.pinnedEpoch);
+    total.epoch = timeline.estimateEpoch(created.lastMs, created.minEpoch);
+    total.binId = created.id;
+    delete total.unconfirmed;
+    bins.push(created);
   }
 
-  /** Returns whether the offset has changed by more than the announcement's precision. */
-  private observeClockOffset(
-    schedule: Schedule,
-    { epoch, serviceMs: [earliestMs, latestMs] }: AnnouncedEpoch,
-    nowMs: number,
-  ): boolean {
-    const isRight =
-      schedule.getEpoch(nowMs) === epoch &&
-      earliestMs - MAX_CLOCK_ERROR_MS <= nowMs &&
-      nowMs <= latestMs + MAX_CLOCK_ERROR_MS;
-    const [{ clockOffsets }, offsetMs] = [this.getAggregates(), isRight ? 0 : earliestMs - nowMs];
-    const previousMs = clockOffsets[schedule.numbering]?.offsetMs ?? 0;
-    clockOffsets[schedule.numbering] = isRight ? undefined : { offsetMs, measuredMs: nowMs };
-    return Math.abs(offsetMs - previousMs) > latestMs - earliestMs + MAX_CLOCK_ERROR_MS;
+  /** Returns `undefined` for the total of another client's metric or schedule. */
+  private findMetric({ metricId, numbering }: Total): Metric | undefined {
+    const metric = this.config.metricsById.get(metricId);
+    const isOwn = metric && findSchedule(this.config.schedules, metric).numbering === numbering;
+    return isOwn ? metric : undefined;
   }
 
-  private getAggregates(): NonNullable<StateData["aggregates"]> {
+  private getPinnedEpoch(numbering: string): number | undefined {
+    return this.data.epochsByNumbering[numbering]?.at(-1)?.epoch;
+  }
+
+  /** A new timeline is not part of the state until `storeTimeline`. */
+  private getTimeline(numbering: string): Timeline {
+    const { timelines, gapEndMs } = this.data.aggregates ?? {};
+    const stored = timelines?.[numbering];
+    const timeline = new Timeline(stored ?? { bins: [] }, parseNumbering(numbering));
+    if (!stored && gapEndMs !== undefined) {
+      timeline.data.bins.push(timeline.createBin(gapEndMs, undefined));
+      timeline.data.hasGap = true;
+    }
+    return timeline;
+  }
+
+  private storeTimeline(numbering: string, timeline: Timeline): Timeline {
+    (this.getAggregates().timelines ??= {})[numbering] = timeline.data;
+    return timeline;
+  }
+
+  private getAggregates(): Aggregates {
     const enableCount = this.data.enableCount ?? 0;
     return (this.data.aggregates ??= { enableCount, totals: [], clockOffsets: {} });
   }
@@ -213,25 +321,33 @@ export function clampTotal(number: number): number {
   return Math.min(Math.max(number, Number.MIN_SAFE_INTEGER), Number.MAX_SAFE_INTEGER);
 }
 
-function haveSamePeriod(left: Total, right: Total): boolean {
-  return (
-    left.metricId === right.metricId &&
-    left.numbering === right.numbering &&
-    left.epoch === right.epoch
-  );
+function isSummed({ aggregate }: Metric): boolean {
+  return aggregate === "count" || aggregate === "sum";
 }
 
-/** A metric with one value per epoch has one total, which takes the leading values of the deciding call. */
-function haveSameLeadingValues(metric: Metric, left: Total, right: Total): boolean {
-  if (metric.mode !== "all_values") return true;
-  return left.values.slice(0, -1).every((value, index) => value === right.values[index]);
+/** Returns the total of the calls of `earlier` and then those of `later`. */
+function mergeTotals(metric: Metric, earlier: Total, later: Total): Total {
+  const isKept = metric.aggregate === "max" && later.number <= earlier.number;
+  const { values, number } = isKept ? earlier : later;
+  return {
+    ...earlier,
+    values,
+    number: isSummed(metric) ? clampTotal(earlier.number + later.number) : number,
+    hasOnDrop: earlier.hasOnDrop ?? later.hasOnDrop,
+  };
 }
 
-function mergeTotals(metric: Metric, earlier: Total, { values, number }: Total): Total {
-  if (metric.aggregate === "max" && number <= earlier.number) return earlier;
-  if (metric.aggregate === "max" || metric.aggregate === "last")
-    return { ...earlier, values, number };
-  const sum = clampTotal(earlier.number + number);
-  const label = metric.attributes[values.length - 1].encodeValue(String(sum));
-  return { ...earlier, values: [...values.slice(0, -1), label], number: sum };
+/** Whether `later` would leave `earlier` as it is. */
+function absorbsTotal(metric: Metric, earlier: Total, later: Total): boolean {
+  const formatContent = ({ values, number, hasOnDrop }: Total) =>
+    JSON.stringify([isSummed(metric) ? values.slice(0, -1) : values, number, hasOnDrop]);
+  return formatContent(mergeTotals(metric, earlier, later)) === formatContent(earlier);
+}
+
+/** Sets the last value of a count or a sum. Throws if the number does not fit in the attribute. */
+function encodeTotal(metric: Metric, total: Total): Total {
+  if (!isSummed(metric)) return total;
+  const leadingValues = total.values.slice(0, -1);
+  const label = metric.attributes[leadingValues.length].encodeValue(String(total.number));
+  return { ...total, values: [...leadingValues, label] };
 }

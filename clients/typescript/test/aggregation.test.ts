@@ -1,6 +1,7 @@
 /** What the shared scenarios cannot show of totals: tabs, failed writes, the test mode and a real cluster. */
 
 import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
 import { test } from "node:test";
 import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
 import { Client, parseMetrics, type MetricDefinition, type StateStore } from "../src/index.js";
@@ -120,6 +121,77 @@ test("a page without the metric neither reports nor loses its total", async () =
   await mock.drainClient(await mock.openClient({ metrics }));
   assert.deepEqual(mock.listEpochs(), [101, 101]);
   assert.ok(mock.isReportOf(mock.reports[1], SEARCHES, ["7"]));
+});
+
+test("the session of a page without the metric dates its calls", async () => {
+  const CLICKS = { ...SEARCHES, name: "clicks" };
+  for (const mock of [new Mock(), new MockRelays()]) {
+    Object.assign(mock, { registeredMetrics: [SEARCHES, CLICKS], clockErrorMs: -7 * DAY_MS });
+    const pages = [];
+    for (const metric of [CLICKS, SEARCHES]) {
+      pages.push(await mock.openClient({ metrics: [metric] }));
+      await pages.at(-1)?.add(metric.name, [], 7);
+    }
+    for (const page of pages) await mock.drainClient(page);
+    assert.deepEqual(mock.listEpochs(), []);
+    mock.trueMs += 7 * DAY_MS;
+    for (const page of pages) await mock.drainClient(page);
+    assert.deepEqual([mock.listEpochs(), mock.drops], [[101, 101], []]);
+    assert.ok(mock.isReportOf(mock.reports[1], SEARCHES, ["7"]));
+  }
+});
+
+test("a page whose clock has jumped ahead does not expire the total of another page", async () => {
+  const mock = Object.assign(new Mock(), { registeredMetrics: metrics });
+  await (await mock.openClient({ metrics })).add("searches", [], 7);
+  await mock.deliverValue("es");
+  mock.clockErrorMs = 21 * DAY_MS;
+  await mock.deliverValue("es");
+  assert.deepEqual([await listValues(await mock.openClient({ metrics })), mock.drops], [["7"], []]);
+});
+
+test("a page without onDrop leaves the drop of a total in the store", async () => {
+  // The total expires as such, or as the measurement that it has become.
+  for (const dayCounts of [[14], [7, 7]]) {
+    const mock = Object.assign(new Mock(), { registeredMetrics: metrics });
+    await (await mock.openClient({ metrics })).add("searches", [], 7);
+    mock.unreachablePattern = "evaluate";
+    for (const dayCount of dayCounts) {
+      mock.trueMs += dayCount * DAY_MS;
+      await (await mock.openClient({ metrics, onDrop: undefined })).processPending();
+    }
+    await mock.openClient({ metrics });
+    assert.deepEqual(mock.drops, [{ metricName: "searches", reason: "expired" }]);
+  }
+});
+
+test("the stores of releases 0.3.1 and 0.4.0 open with their measurements and totals", async () => {
+  const [count, last] = (["count", "last"] as const).map((aggregate) => ({
+    name: aggregate,
+    aggregate,
+    attributes: ["label", "total"].map((name) => ({ name, maxBytes: 8 })),
+  }));
+  // Each was last used one day into epoch 101, after a session in epoch 100.
+  for (const release of ["0.3.1", "0.4.0"]) {
+    const state = await readFile(new URL(`data/${release}/state.txt`, import.meta.url), "utf8");
+    const registeredMetrics = [METRICS[0], count, last];
+    const mock = Object.assign(new MockRelays(), { state, registeredMetrics });
+    const expected: [number, MetricDefinition, string[]][] = [[101, METRICS[0], ["de"]]];
+    if (release === "0.4.0")
+      expected.push(
+        [101, count, ["a", "3"]],
+        [101, count, ["b", "1"]],
+        [101, last, ["a", "x"]],
+        [102, count, ["a", "4"]],
+      );
+    for (let weekCount = 0; weekCount < 2; weekCount++) {
+      mock.trueMs += 7 * DAY_MS;
+      await mock.drainClient(await mock.openClient({ metrics: registeredMetrics }));
+    }
+    assert.deepEqual([mock.listEpochs(), mock.drops], [expected.map(([epoch]) => epoch), []]);
+    for (const [index, [, metric, values]] of expected.entries())
+      assert.ok(mock.isReportOf(mock.reports[index], metric, values), values.join());
+  }
 });
 
 test("an opt-out and opt-in by a page of release 0.3.1 erase the totals", async () => {

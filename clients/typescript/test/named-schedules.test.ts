@@ -11,7 +11,12 @@ import {
   type ClientOptions,
   type NamedScheduleDefinition,
 } from "../src/index.js";
-import { assignCarriers, createSchedules, parseNumbering } from "../src/protocol/schedule.js";
+import {
+  assignCarriers,
+  createSchedules,
+  getScheduleId,
+  parseNumbering,
+} from "../src/protocol/schedule.js";
 import { FileStore } from "../src/stores/file.js";
 import { retryAssertion, startCluster } from "./harness/cluster.js";
 import { MockRelays } from "./harness/mock-relays.js";
@@ -94,6 +99,32 @@ test("requests do not depend on which schedules have values", async () => {
     [5, 3, 1],
   );
   for (const { name } of METRICS) assert.deepEqual(await observeSession([name]), expected);
+});
+
+test("a schedule whose evaluation fails does not hold up the others", async () => {
+  for (const slotCount of [0, 1, 2]) {
+    const mock = new ScheduledRelays();
+    mock.trueMs += (slotCount * DAY_MS) / 168;
+    const transport = {
+      sendRequest: async (request: Request) =>
+        request.url.includes(`/epochs/${WEEK}/`)
+          ? new Response(null, { status: 410 })
+          : await mock.sendRequest(request),
+    };
+    const { lastError } = await mock.runSession(["weekly", "daily", "monthly"], { transport });
+    assert.deepEqual([mock.listEpochs(), lastError?.code], [[DAY, MONTH], "status"]);
+  }
+});
+
+test("the first evaluation of a session is not always of one schedule", async () => {
+  const ids = new Set<number>();
+  for (const dayCount of [0, 1, 2]) {
+    const mock = new ScheduledRelays();
+    mock.trueMs += dayCount * DAY_MS;
+    await mock.runSession(["weekly"]);
+    ids.add(getScheduleId(Number(/epochs\/(\d+)/.exec(mock.urls[1])?.[1])));
+  }
+  assert.equal(ids.size, 3);
 });
 
 test("a day carries the reports of its week and month, and its slot is rounded", async () => {

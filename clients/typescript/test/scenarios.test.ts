@@ -103,6 +103,13 @@ async function runScenario(scenario: Scenario, mock: Mock): Promise<void> {
     },
     fail_evaluations: (shouldFail: boolean) =>
       (mock.unreachablePattern = shouldFail ? "evaluate" : undefined),
+    fail_replicas: (shouldFail: boolean) =>
+      (mock.unreachablePattern = shouldFail ? "randomness" : undefined),
+    freeze_configuration: async (isFrozen: boolean) => {
+      assert.ok(mock instanceof MockRelays);
+      mock.documents = isFrozen ? { relay: await mock.signConfiguration() } : {};
+    },
+    suspend_in_request_s: (durationS: number) => (mock.suspensionMs = durationS * 1000),
     expect_reports: (expected: [number, string, string, string][]) => {
       const reports = [...mock.reports];
       assert.equal(reports.length, expected.length);

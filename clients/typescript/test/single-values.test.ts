@@ -131,10 +131,14 @@ test("a relay with a slow clock moves no measurement to the previous epoch", asy
   }
 });
 
-test("a local clock in the next epoch blocks no session", async () => {
-  for (const unreachablePattern of [undefined, "/keys"]) {
-    const clockErrorMs = 7 * DAY_S * 1000;
-    const mock = Object.assign(new MockRelays(), { unreachablePattern, clockErrorMs });
+test("a local clock in the next epoch blocks no session that reaches a replica", async () => {
+  const clockErrorMs = 7 * DAY_S * 1000;
+  for (const faults of [
+    {},
+    { unreachablePattern: "randomness", forwardsEvaluations: true },
+    { frozenPattern: "randomness", forwardsEvaluations: true },
+  ]) {
+    const mock = Object.assign(new MockRelays(), { clockErrorMs }, faults);
     const client = await mock.openClient();
     await client.record("m0", ["es"]);
     await client.processPending();
@@ -142,13 +146,28 @@ test("a local clock in the next epoch blocks no session", async () => {
   }
 });
 
-test("hanging replicas block no session in a disputed epoch", async () => {
-  const clockErrorMs = 7 * DAY_S * 1000;
-  const mock = Object.assign(new MockRelays(), { frozenPattern: "/keys", clockErrorMs });
+test("a measurement waits in a disputed epoch while the replicas hang", async () => {
+  const mock = new MockRelays();
+  await mock.deliverValue("es");
+  Object.assign(mock, { frozenPattern: "randomness", clockErrorMs: 7 * DAY_S * 1000 });
   const client = await mock.openClient();
   await client.record("m0", ["es"]);
-  await client.processPending();
+  assert.equal((await client.processPending()).lastError?.code, "transport");
   assert.deepEqual(mock.listEpochs(), [100]);
+  mock.frozenPattern = undefined;
+  await mock.drainClient(client);
+  assert.deepEqual([mock.listEpochs(), mock.drops], [[100, 100], []]);
+});
+
+test("the uptime of one boot shows that the clock was ahead in an earlier run", async (context) => {
+  for (const [first, expected] of [
+    [[-HOUR_S, 3 * HOUR_S], "expired"],
+    [[2 * HOUR_S, 0], "already_recorded"],
+  ] as [Time, string][]) {
+    const mock = new MockRelays();
+    mock.replaceSystemClocks(context);
+    assert.equal(await recordTwice(mock, [first, [DAY_S, 0]], true), expected);
+  }
 });
 
 test("a forwarded evaluation decides a disputed epoch without a request to a replica", async () => {

@@ -67,6 +67,9 @@ pub type Generator = dyn rand::CryptoRng + Send;
 const CLOCK_TOLERANCE_MS: u64 = 5000;
 /// A clock that differs more from that of the services counts as wrong.
 const MAX_CLOCK_OFFSET_MS: u64 = 300_000;
+/// A response that states the time or the epoch is discarded after this delay, which is twice the usual
+/// timeout. The application was probably suspended, or the clock was set.
+const MAX_RESPONSE_AGE_MS: u64 = 60_000;
 /// If no service tells the time, a single value of this age still counts in the announced epoch. It
 /// covers the delay from a recording to its session.
 const MAX_UNVERIFIED_AGE_MS: u64 = 10_000;

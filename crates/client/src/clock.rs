@@ -13,6 +13,12 @@ pub trait Clock: Send + Sync {
     fn read_uptime_ms(&self) -> Option<u64> {
         None
     }
+
+    /// Returns a number that two processes share only if they have the same [`Self::read_uptime_ms`],
+    /// if there is one. The uptime then also shows a step of the Unix time between two runs.
+    fn read_boot_id(&self) -> Option<u64> {
+        None
+    }
 }
 
 /// The operating system's wall clock.
@@ -24,8 +30,24 @@ impl Clock for SystemClock {
         UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
     }
 
+    #[cfg(any(target_os = "linux", target_os = "android"))]
+    fn read_uptime_ms(&self) -> Option<u64> {
+        let uptime = rustix::time::clock_gettime(rustix::time::ClockId::Boottime);
+        Some(uptime.tv_sec as u64 * 1000 + uptime.tv_nsec as u64 / 1_000_000)
+    }
+
+    #[cfg(not(any(target_os = "linux", target_os = "android")))]
     fn read_uptime_ms(&self) -> Option<u64> {
         static START_TIME: LazyLock<boot_time::Instant> = LazyLock::new(boot_time::Instant::now);
         Some(START_TIME.elapsed().as_millis() as u64)
+    }
+
+    #[cfg(any(target_os = "linux", target_os = "android"))]
+    fn read_boot_id(&self) -> Option<u64> {
+        static BOOT_ID: LazyLock<Option<u64>> = LazyLock::new(|| {
+            let uuid = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+            u64::from_str_radix(uuid.replace('-', "").get(..16)?, 16).ok()
+        });
+        *BOOT_ID
     }
 }

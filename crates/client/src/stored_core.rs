@@ -57,6 +57,9 @@ impl StoredCore {
 
     /// Applies the recorders' calls, and then returns the time. Every use of the core starts with it.
     pub fn catch_up(&mut self, clock: &dyn Clock) -> u64 {
+        if let Some(boot_id) = clock.read_boot_id() {
+            self.core.set_boot_id(boot_id);
+        }
         for call in self.queue.take_calls() {
             if let Some(uptime_ms) = call.uptime_ms {
                 self.core.observe_uptime(uptime_ms, call.unix_ms);

@@ -9,6 +9,7 @@ import { validatePublicKey } from "../protocol/oprf.js";
 import { MAX_CLOCK_ERROR_MS } from "../protocol/schedule.js";
 import { drawInteger, shuffleItems } from "../random.js";
 import {
+  checkResponseAge,
   convertToObject,
   parseDocument,
   sendExchange,
@@ -34,14 +35,16 @@ export class Services {
   }
 
   async fetchAnnouncement(): Promise<Announcement> {
+    const startMs = this.config.readUnixMs();
     const requests = [
       this.randomness.fetchDocument("/v1/keys"),
       this.collector.fetchDocument("/v1/config"),
     ];
     await Promise.allSettled(requests);
     const [keys, config] = await Promise.all(requests);
+    checkResponseAge(startMs, this.config.readUnixMs());
     try {
-      return this.compareDocuments(keys, config);
+      return this.compareDocuments(keys, config, startMs);
     } catch (error) {
       // Either side may be at fault, and advancing both could skip every pair that agrees.
       this.collector.selectRandomUrl();
@@ -59,7 +62,7 @@ export class Services {
     });
   }
 
-  private compareDocuments(keys: JsonObject, config: JsonObject): Announcement {
+  private compareDocuments(keys: JsonObject, config: JsonObject, startMs: number): Announcement {
     const { originS, lengthS } = this.config.schedule;
     if (config.epoch_origin !== originS || config.epoch_length_s !== lengthS) {
       throw new ClientError(
@@ -91,15 +94,16 @@ export class Services {
     const isInEpoch = schedule.getEpoch(nowMs) === epoch;
     const isClockWrong =
       !isInEpoch || Math.abs(Number(keys.unix_time_s) * 1000 - nowMs) > MAX_CLOCK_ERROR_MS;
+    const replicaMs = readServiceTimeMs(keys, schedule, epoch, [startMs, nowMs]);
     const timeMs =
-      readServiceTimeMs(keys, schedule, epoch, nowMs) ??
-      (isInEpoch ? nowMs : schedule.getStartMs(epoch) + MAX_UNVERIFIED_AGE_MS);
+      replicaMs ?? (isInEpoch ? nowMs : schedule.getStartMs(epoch) + MAX_UNVERIFIED_AGE_MS);
     const { retired_metric_ids: ids } = config;
     return {
       epoch,
       publicKey,
       isClockWrong,
       serviceMs: [timeMs, timeMs],
+      clockOffsetMs: replicaMs === undefined ? undefined : replicaMs - nowMs,
       metricIds: this.listRegisteredIds(config),
       retiredMetricIds: new Set(Array.isArray(ids) ? ids.map(String) : []),
     };

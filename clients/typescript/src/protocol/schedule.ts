@@ -6,6 +6,7 @@ const DAY_S = 86_400;
 const FIRST_NAMED_EPOCH = 2 ** 31;
 const EPOCHS_PER_NAMED_SCHEDULE = 2 ** 28;
 const MAX_SCHEDULE_ID = 7;
+const MAX_LEAD_MS = 2000;
 /** A shorter slot would narrow down the time of an upload more than a relay's delay hides it. */
 const MIN_SLOT_S = 3600;
 export const SLOTS_PER_EPOCH = 168;
@@ -71,6 +72,11 @@ export class Schedule {
     return this.firstEpoch + Math.max(0, index);
   }
 
+  /** Relays announce an epoch up to 2 s before its start. */
+  getAnnouncedEpoch(unixMs: number): number {
+    return this.getEpoch(unixMs + Math.min(this.maxLengthMs / 1000, MAX_LEAD_MS));
+  }
+
   /** A slot beyond the close would identify a client by its wrong clock, so it becomes slot 0. */
   getSlot(epoch: number, unixMs: number): number {
     const elapsedMs = unixMs - this.getStartMs(epoch);
@@ -95,7 +101,7 @@ export class Schedule {
     return this.getStartMs(epoch) + (slot * this.getLengthMs(epoch)) / SLOTS_PER_EPOCH;
   }
 
-  /** Returns the latest time at which a relay, which may pass a new slot on late, serves `slot`. */
+  /** Returns the latest time at which a relay normally serves `slot`. In an outage it serves it for longer. */
   getLatestTimeMs(epoch: number, slot: number): number {
     return this.getSlotStartMs(epoch, slot + 2) + MAX_CLOCK_ERROR_MS;
   }

@@ -7,6 +7,7 @@ import {
   type Announcement,
   type DeliveryPath,
   type Pass,
+  type ServiceTime,
 } from "../delivery-path.js";
 import {
   getAttemptCount,
@@ -22,6 +23,7 @@ import { MAX_ENVELOPE_COUNT, UploadLayout } from "../protocol/upload.js";
 import {
   buildEvaluation,
   decodeKeysDocument,
+  limitResponseAge,
   parseDocument,
   sendExchange,
   Status,
@@ -43,7 +45,7 @@ const MAX_SESSION_MS = 600_000;
 /** Browsers delay the timers of a hidden tab by up to a minute. */
 const SUSPENSION_TOLERANCE_MS = 120_000;
 const RANDOMNESS_HEDGE_DELAY_MS = 1000;
-/** The wait for a replica if only the epoch is disputed. A longer one would outlast short sessions. */
+/** After this wait for a replica, the pass first delivers what does not depend on the answer. */
 const EPOCH_CHECK_TIMEOUT_MS = 5000;
 const FORWARDING_POLL_INTERVAL_MS = 500;
 /** It is blinded, and its output is discarded. */
@@ -80,6 +82,8 @@ export class RelayPath implements DeliveryPath {
   /** By epoch, this session's upload that has no receipt yet. */
   private readonly unconfirmed = new Map<number, { lease: Lease; upload: PendingUpload }>();
   private sessionStartMs = -Infinity;
+  /** An announced epoch that a replica has refuted since the latest announcement. */
+  private endedEpoch?: number;
 
   constructor(
     private readonly config: Config,
@@ -131,25 +135,29 @@ export class RelayPath implements DeliveryPath {
     const minimumEpochs = schedules.some((schedule) => state.mustSkipEpoch(schedule))
       ? await this.fetchReplicaEpochs()
       : schedules.map((schedule) => state.getPinnedEpoch(schedule) ?? 0);
+    if (this.endedEpoch !== undefined) {
+      const id = getScheduleId(this.endedEpoch);
+      minimumEpochs[id] = Math.max(minimumEpochs[id], this.endedEpoch + 1);
+      this.endedEpoch = undefined;
+    }
     // Duplicates from two relays are easier to link than those from one.
     const upload = state
       .listPendingEntries()
       .find((entry) => entry.unansweredUpload)?.unansweredUpload;
     this.relays.setUnansweredUrl(upload?.relayUrl);
     let announcement = await this.relays.fetchAnnouncement(minimumEpochs, state);
-    const needsEpoch =
-      state.listPendingEntries().some(({ epoch }) => epoch === undefined) ||
-      state.totals.needsAnnouncement(this.config.readUnixMs());
+    const needsEpoch = state.listPendingEntries().some(({ epoch }) => epoch === undefined);
     for (const [id, schedule] of schedules.entries()) {
-      const [key, localEpoch] = [
-        listAnnouncedEpochs(announcement)[id],
-        schedule.getEpoch(this.config.readUnixMs()),
-      ];
-      // Either the local clock is ahead or the relay's is behind. Without a replica, the relay decides.
-      if (needsEpoch && localEpoch === key.epoch + 1 && (await this.hasEpochEnded(key))) {
-        minimumEpochs[id] = localEpoch;
-        announcement = await this.relays.fetchAnnouncement(minimumEpochs, state);
-      }
+      const key = listAnnouncedEpochs(announcement)[id];
+      if (!needsEpoch || schedule.getEpoch(this.config.readUnixMs()) <= key.epoch) continue;
+      // Either the local clock is ahead or the relay's is behind.
+      const hasEnded = await this.hasEpochEnded(key).catch((error: unknown) => {
+        announcement.disputeError = convertError("transport", "cannot check the epoch", error);
+      });
+      if (announcement.disputeError) break;
+      if (!hasEnded) continue;
+      minimumEpochs[id] = key.epoch + 1;
+      announcement = await this.relays.fetchAnnouncement(minimumEpochs, state);
     }
     const announced = listAnnouncedEpochs(announcement);
     const { epoch, signed } = announced[sessionSchedule.id];
@@ -160,6 +168,7 @@ export class RelayPath implements DeliveryPath {
     this.exceedsBudget =
       this.config.hasSessionBudget &&
       !this.isFlushing &&
+      !state.hasExpiringSingleValue(this.config.readUnixMs()) &&
       isExhausted(state.findApplicableBudget(), this.config, epoch);
     const hasTotals = this.isNewEpoch && state.totals.listOwn().length > 0;
     if (signed && (hasTotals || state.listPendingIds().length > 0))
@@ -169,50 +178,80 @@ export class RelayPath implements DeliveryPath {
 
   /**
    * Replicas refuse to evaluate in an epoch that has ended, so a verified evaluation that the relay
-   * forwards proves its epoch without another connection.
+   * forwards proves its epoch without another connection. A retry has no deadline, because the link
+   * may only be slow.
    */
   private async hasEpochEnded(key: EpochKey): Promise<boolean> {
-    const sendProbe = this.relays.prepareProbe(() => buildEvaluation(key, [PROBE_INPUT]));
+    const isRetry = this.timers.hasFailedStep();
+    const sendProbe = this.relays.prepareProbe(() =>
+      limitResponseAge(buildEvaluation(key, [PROBE_INPUT]), this.config.readUnixMs),
+    );
+    const timeoutMs = isRetry ? REQUEST_TIMEOUT_MS : RANDOMNESS_HEDGE_DELAY_MS;
     try {
-      if (await sendProbe?.(AbortSignal.timeout(RANDOMNESS_HEDGE_DELAY_MS))) return false;
+      if (await sendProbe?.(AbortSignal.timeout(timeoutMs))) return false;
     } catch (error) {
       if (hasStatus(error, Status.gone)) return true;
     }
-    const epochs = await this.fetchReplicaEpochs(EPOCH_CHECK_TIMEOUT_MS).catch(() => undefined);
-    return epochs !== undefined && epochs[getScheduleId(key.epoch)] > key.epoch;
+    const epochs = await this.fetchReplicaEpochs(isRetry ? undefined : EPOCH_CHECK_TIMEOUT_MS);
+    return epochs[getScheduleId(key.epoch)] > key.epoch;
+  }
+
+  private fetchReplicaEpochs(timeoutMs?: number): Promise<number[]> {
+    return this.fetchKeys((body) => this.decodeEpochs(body), timeoutMs);
   }
 
   /** Returns the current epoch of each schedule, at the index of its ID. */
-  private fetchReplicaEpochs(timeoutMs?: number): Promise<number[]> {
-    const decodeBody = (body: Uint8Array) => {
-      const { epoch, namedEpochs } = decodeKeysDocument(body);
-      const epochs = [epoch, ...namedEpochs];
-      const missing = this.config.schedules.find(({ id }) => getScheduleId(epochs[id]) !== id);
-      if (missing)
-        throw new Error(`the replica has no epoch of the schedule with id ${missing.id}`);
-      return epochs;
-    };
-    return this.sendToReplicas(() => ({ path: "/v1/keys", decodeBody }), undefined, timeoutMs);
+  private decodeEpochs(body: Uint8Array): number[] {
+    const { epoch, namedEpochs } = decodeKeysDocument(body);
+    const epochs = [epoch, ...namedEpochs];
+    const missing = this.config.schedules.find(({ id }) => getScheduleId(epochs[id]) !== id);
+    if (missing) throw new Error(`the replica has no epoch of the schedule with id ${missing.id}`);
+    return epochs;
   }
 
-  /** If no replica answers, the earliest time of the signed slot applies. */
-  async fetchServiceTime(announcement: Announcement): Promise<number> {
-    const { sessionSchedule: schedule, readUnixMs, onError } = this.config;
-    const { epoch, serviceMs } = listAnnouncedEpochs(announcement)[schedule.id];
-    const [slotStartMs] = serviceMs;
-    const startMs = readUnixMs();
-    const decodeBody = (body: Uint8Array) => {
-      const timeMs = readServiceTimeMs(parseDocument(body), schedule, epoch, readUnixMs());
-      if (timeMs === undefined) throw new Error(`unix_time_s is not a time in epoch ${epoch}`);
-      return Math.max(timeMs, slotStartMs);
+  /** `decodeBody` also receives the local time of its request. */
+  private fetchKeys<T>(
+    decodeBody: (body: Uint8Array, startMs: number) => T,
+    timeoutMs?: number,
+  ): Promise<T> {
+    const { readUnixMs } = this.config;
+    const buildExchange = () => {
+      const startMs = readUnixMs();
+      const exchange = {
+        path: "/v1/keys",
+        decodeBody: (body: Uint8Array) => decodeBody(body, startMs),
+      };
+      return limitResponseAge(exchange, readUnixMs);
     };
-    try {
-      return await this.sendToReplicas(() => ({ path: "/v1/keys", decodeBody }));
-    } catch (error) {
-      onError(convertError("transport", "cannot fetch the time", error));
-      const earliestMs = slotStartMs + Math.max(0, readUnixMs() - startMs);
-      return clampTime(readUnixMs(), earliestMs, earliestMs + MAX_UNVERIFIED_AGE_MS);
-    }
+    return this.sendToReplicas(buildExchange, undefined, timeoutMs);
+  }
+
+  async fetchServiceTime(announcement: Announcement, hasDeadline: boolean): Promise<ServiceTime> {
+    const { sessionSchedule: schedule, readUnixMs } = this.config;
+    const announced = listAnnouncedEpochs(announcement);
+    const [{ epoch, serviceMs }, announcedMs] = [announced[schedule.id], readUnixMs()];
+    const decodeBody = (body: Uint8Array, startMs: number) => {
+      const [epochs, localMs] = [this.decodeEpochs(body), readUnixMs()];
+      const ended = announced.find(({ epoch }, id) => epochs[id] > epoch);
+      if (ended) return ended.epoch;
+      const timeMs = readServiceTimeMs(parseDocument(body), schedule, epoch, [startMs, localMs]);
+      if (timeMs === undefined) throw new Error(`unix_time_s is not a time in epoch ${epoch}`);
+      return { timeMs: Math.max(timeMs, serviceMs[0]), localMs };
+    };
+    const timeoutMs = hasDeadline ? EPOCH_CHECK_TIMEOUT_MS : undefined;
+    const result = await this.fetchKeys(decodeBody, timeoutMs).catch((error: unknown) => {
+      const localMs = readUnixMs();
+      const earliestMs = serviceMs[0] + Math.max(0, localMs - announcedMs);
+      const timeMs = clampTime(localMs, earliestMs, earliestMs + MAX_UNVERIFIED_AGE_MS);
+      return { timeMs, localMs, error: convertError("transport", "cannot fetch the time", error) };
+    });
+    if (typeof result !== "number") return result;
+    // The next attempt takes only a later epoch, which another relay may have.
+    this.endedEpoch = result;
+    throw new ClientError(
+      "epoch_disagreement",
+      `a relay announces epoch ${result}, which has ended at a randomness replica`,
+    );
   }
 
   sendEvaluation<T>(buildExchange: () => Exchange<T>): Promise<T> {

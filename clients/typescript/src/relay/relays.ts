@@ -12,7 +12,7 @@ import {
 } from "../protocol/configuration.js";
 import { getScheduleId, MAX_CLOCK_ERROR_MS, type Schedule } from "../protocol/schedule.js";
 import { computeReceipt, encodeUpload, type Upload } from "../protocol/upload.js";
-import { sendExchange, type Exchange } from "../requests.js";
+import { limitResponseAge, sendExchange, type Exchange } from "../requests.js";
 import type { MetricList } from "../state-data.js";
 import type { State } from "../state.js";
 import type { Timers } from "../timers.js";
@@ -202,12 +202,15 @@ export class Relays {
       const announcement = this.createAnnouncement(configuration, documents, list, minimumEpochs);
       return { announcement, canForward: forwardsEvaluations };
     };
-    return (
-      (await this.sendExchange(
+    const fetchDocument = <T>(path: string, decodeBody: (body: Uint8Array) => T) =>
+      this.sendExchange(
         url,
-        { path: CONFIGURATION_PATH, decodeBody: decodeSummary },
+        limitResponseAge({ path, decodeBody }, this.config.readUnixMs),
         signal,
-      )) ?? this.sendExchange(url, { path: FULL_LIST_PATH, decodeBody: decodeFullList }, signal)
+      );
+    return (
+      (await fetchDocument(CONFIGURATION_PATH, decodeSummary)) ??
+      fetchDocument(FULL_LIST_PATH, decodeFullList)
     );
   }
 

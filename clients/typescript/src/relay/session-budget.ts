@@ -6,6 +6,8 @@
  * are spare, and are spread over the expected duration of the current visit: a period of use of up to
  * 16 slots. What the epoch's last visit leaves behind misses the epoch, so the visit that is probably
  * the last also gets the reserved sessions, except one. The epoch of a shorter named schedule has 3 windows.
+ *
+ * A single value cannot move to a later epoch. If no session of its epoch remains, it gets a *final* one.
  */
 
 import type { Config } from "../config.js";
@@ -27,6 +29,11 @@ const MAX_REMAINING_INTERVAL_COUNT = 3;
 const FIRST_RUN_MS = 60_000;
 /** That session leaves a few seconds for its requests. */
 const FIRST_RUN_SESSION_MS = 55_000;
+
+/** A final session is in this many slots before the epoch's end, so that it takes all values until then. */
+const FINAL_SLOT_COUNT = 2;
+/** A relay keeps a document for its `max_delay`, which exceeds the slots of a short epoch. */
+const MAX_RELAY_DELAY_MS = 600_000;
 
 /** The windows after that of a session, on the local clock. */
 export interface LaterWindows {
@@ -91,6 +98,24 @@ export function advanceFirstRunSession(budget: SessionBudget, nowMs: number): vo
     return;
   latest.dueMs = Math.min(latest.dueMs, visitStartMs + FIRST_RUN_SESSION_MS);
   latest.earliestMs = Math.min(latest.earliestMs, latest.dueMs);
+}
+
+/** Returns the earliest time of a final session before `endMs`. */
+export function getFinalStartMs({ sessionSchedule }: Config, endMs: number): number {
+  return endMs - (FINAL_SLOT_COUNT * sessionSchedule.maxLengthMs) / SLOTS_PER_EPOCH;
+}
+
+/** Unless the next session precedes `endMs`, moves it to shortly before that. */
+export function advanceFinalSession(
+  { latest }: SessionBudget,
+  config: Config,
+  endMs: number,
+): void {
+  if (!latest || latest.dueMs < endMs) return;
+  const startMs = getFinalStartMs(config, endMs);
+  // The second half is left for retries.
+  latest.dueMs = startMs + drawInteger((endMs - startMs) / 2);
+  latest.earliestMs = Math.min(latest.earliestMs, startMs);
 }
 
 /** Counts a successful session, and plans the next one. */
@@ -162,7 +187,8 @@ export function computeLaterWindows(config: Config, epoch: number, slot: number)
   // If the clock is wrong, the window must not start early.
   const slotMs = getStartMs(Math.min(slot, SLOTS_PER_EPOCH - 1));
   const epochEndMs = schedule.getStartMs(epoch + 1);
-  const isPlausible = nowMs < Math.min(schedule.getLatestTimeMs(epoch, slot), epochEndMs);
+  const latestMs = schedule.getLatestTimeMs(epoch, slot) + MAX_RELAY_DELAY_MS;
+  const isPlausible = nowMs < Math.min(latestMs, epochEndMs);
   const timeMs = isPlausible ? Math.max(nowMs, slotMs) : slotMs;
   const endsMs = listWindowEndSlots(config)
     .map(getStartMs)

@@ -1,6 +1,8 @@
 /** Both services, a store and a clock in memory. The cryptography is real. */
 
 import assert from "node:assert/strict";
+import os from "node:os";
+import type { TestContext } from "node:test";
 import { ristretto255_oprf } from "@noble/curves/ed25519.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
 import {
@@ -43,6 +45,8 @@ export class Mock implements Transport, StateStore {
   evaluationStatuses: number[] = [];
   /** Requests whose URL contains this fail. */
   unreachablePattern?: string;
+  /** The client is suspended for this long before it gets the next response. */
+  suspensionMs = 0;
   requestCount = 0;
   /** The length of each state that was written. */
   readonly writeSizes: number[] = [];
@@ -51,6 +55,15 @@ export class Mock implements Transport, StateStore {
   readonly attempts: { timeMs: number; report: Buffer }[] = [];
   /** The distinct saved reports. */
   readonly reports: Buffer[] = [];
+  private hasSystemClocks = false;
+
+  /** Until the end of the test, clients read this mock's time and uptime from the system. */
+  replaceSystemClocks(context: TestContext): void {
+    context.mock.reset();
+    context.mock.method(Date, "now", () => this.trueMs + this.clockErrorMs);
+    context.mock.method(os, "uptime", () => this.trueMs / 1000);
+    this.hasSystemClocks = true;
+  }
 
   openClient(overrides: Partial<ClientOptions> = {}): Promise<Client> {
     return Client.open({
@@ -58,9 +71,9 @@ export class Mock implements Transport, StateStore {
       randomnessUrls: ["http://randomness-1.invalid", "http://randomness-2.invalid/"],
       metrics: METRICS,
       store: this,
-      transport: this,
+      transport: { sendRequest: (request) => this.sendAndSuspend(request) },
       maxSendDelayMs: 0,
-      readUnixMs: () => this.trueMs + this.clockErrorMs,
+      readUnixMs: this.hasSystemClocks ? undefined : () => this.trueMs + this.clockErrorMs,
       onDrop: (drop) => this.drops.push(drop),
       ...overrides,
     });
@@ -176,6 +189,13 @@ export class Mock implements Transport, StateStore {
       default:
         return new Response(null, { status: 410 });
     }
+  }
+
+  private async sendAndSuspend(request: Request): Promise<Response> {
+    const response = await this.sendRequest(request);
+    this.trueMs += this.suspensionMs;
+    this.suspensionMs = 0;
+    return response;
   }
 
   protected deriveKeys(epoch: number) {

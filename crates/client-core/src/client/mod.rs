@@ -30,7 +30,10 @@ use self::timers::Timers;
 use crate::failover::Failure;
 use crate::services::{Endpoints, EpochKey, RequestResult};
 use crate::state::{Carrier, Drops, Partition, State};
-use crate::{ClientConfig, ClientError, Generator, HttpRequest, Result, Service, StoredState};
+use crate::{
+    ClientConfig, ClientError, Generator, HttpRequest, MAX_RESPONSE_AGE_MS, Result, Service,
+    StoredState,
+};
 
 /// Records measurements and delivers each as one report, with one share per tag and epoch.
 ///
@@ -52,6 +55,7 @@ pub struct ClientCore {
     randomness: Endpoints,
     timers: Timers,
     uptime_ms: Option<u64>,
+    boot_id: Option<u64>,
     preparation: Preparation,
     key_destruction: KeyDestruction,
     mixing: Mixing,
@@ -110,7 +114,8 @@ pub struct DroppedMeasurement {
 pub enum DropReason {
     /// It was more than one epoch old before it could be sealed, or five if the limit of sessions
     /// deferred it. With one value per epoch, it could not be sealed in its own epoch. A total could
-    /// not be sealed in the epoch after its own.
+    /// not be sealed in the epoch after its own, or its period may lack calls: after an opt-out or a lost
+    /// state, or if the clock was set and the period of a call is unknown.
     Expired,
     /// The epoch of its report closed, and the relays had refused every upload of it.
     EpochClosed,
@@ -136,6 +141,19 @@ enum Step {
     EpochProbe(Box<BlindedBatch>),
     DestructionCheck,
     Upload(UploadStep),
+}
+
+impl Step {
+    /// Whether its response tells the current time or epoch.
+    fn states_time(&self) -> bool {
+        matches!(
+            self,
+            Self::Configuration
+                | Self::Time
+                | Self::EpochProbe(_)
+                | Self::Preparation(PreparationStep::Keys | PreparationStep::Config(_))
+        )
+    }
 }
 
 impl ClientCore {
@@ -176,6 +194,7 @@ impl ClientCore {
             mixing: Mixing::new(&config, &timers, &mut *generator),
             timers,
             uptime_ms: None,
+            boot_id: None,
             session_schedule: config.get_session_schedule(),
             config,
             generator,
@@ -202,10 +221,19 @@ impl ClientCore {
     /// Called before each [`Self::record`], [`Self::poll_action`] and [`Self::handle_response`], it
     /// keeps any step of the Unix time from changing the age of this process's measurements.
     pub fn observe_uptime(&mut self, uptime_ms: u64, now_ms: u64) {
-        self.uptime_ms = Some(uptime_ms);
+        if self.uptime_ms.replace(uptime_ms).is_none() {
+            self.state.observe_boot(self.boot_id);
+        }
         for partition in self.state.iterate_partitions_mut() {
             partition.correct_recording_times(&self.config, uptime_ms, now_ms);
         }
+    }
+
+    /// Declares that every process with this `boot_id` supplies the same clock to
+    /// [`Self::observe_uptime`], whose first call it must precede. The uptime then also shows a step of
+    /// the Unix time between two runs.
+    pub fn set_boot_id(&mut self, boot_id: u64) {
+        self.boot_id = Some(boot_id);
     }
 
     /// Uploads the pending measurements without waiting for more, as before a shutdown. Without
@@ -242,8 +270,9 @@ impl ClientCore {
     }
 
     /// Resumes collection. If the client had a secret in this epoch, measurements wait for the next.
+    /// This epoch's totals lack calls, so they are dropped.
     pub fn enable(&mut self) {
-        self.state.is_enabled = true;
+        self.state.enable();
         self.timers.cancel_save_delay();
     }
 
@@ -263,6 +292,9 @@ impl ClientCore {
         let mut request = None;
         if self.state.is_enabled && self.saving_state.is_none() {
             (self.state).expire_inactive_partitions(now_ms, &mut self.drops);
+            for partition in self.state.iterate_partitions_mut() {
+                partition.observe_gap_end(&self.config.metrics, now_ms);
+            }
             // Planning applies the transitions that are due. Planning again changes nothing further.
             request = if self.config.has_relays() {
                 self.plan_session_request(now_ms)
@@ -342,14 +374,22 @@ impl ClientCore {
         let Some(request) = self.queues.take_request(id) else {
             return;
         };
-        let destination = request.destination;
+        let (destination, age_ms) = (request.destination, now_ms.abs_diff(request.start_ms));
+        let result = match request.step.states_time() && age_ms > MAX_RESPONSE_AGE_MS {
+            true => result.and(Err(format!(
+                "the local clock moved by {age_ms} ms during the request, expected at most {MAX_RESPONSE_AGE_MS}"
+            ))),
+            false => result,
+        };
+        // The server has read its clock between these two readings of the local one.
+        let local_ms = request.start_ms.min(now_ms)..=now_ms;
         match request.step {
             Step::Preparation(step) => {
-                self.finish_preparation(step, destination, result, failure, now_ms)
+                self.finish_preparation(step, destination, result, failure, local_ms)
             }
             Step::Report(step) => self.finish_report(step, destination, result, now_ms),
             Step::Configuration => self.finish_configuration(destination, result, failure, now_ms),
-            Step::Time => self.finish_time_request(destination, result, failure, now_ms),
+            Step::Time => self.finish_time_request(destination, result, failure, local_ms),
             Step::EpochProbe(batch) => {
                 self.finish_epoch_probe(*batch, destination, result, failure, now_ms)
             }

@@ -1,6 +1,7 @@
 //! Pinning the current epoch, and obtaining the randomness of the recorded measurements.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 
 use asterism_oprf::BlindedBatch;
 use asterism_protocol::{
@@ -16,7 +17,8 @@ use crate::services::{
 };
 use crate::state::Announcement;
 use crate::{
-    ClientError, HttpRequest, MAX_CLOCK_OFFSET_MS, MAX_UNVERIFIED_AGE_MS, Result, Service,
+    ClientError, HttpRequest, MAX_CLOCK_OFFSET_MS, MAX_RESPONSE_AGE_MS, MAX_UNVERIFIED_AGE_MS,
+    Result, Service,
 };
 
 /// Fills a request up to the size of the others of its round. It is blinded like any input.
@@ -27,8 +29,8 @@ const PADDING_INPUT: &[u8] = b"padding";
 pub(super) struct Preparation {
     /// The randomness service's document, until a collector's or a relay's is compared with it.
     pub keys: Option<KeysDocument>,
-    /// The local time at which `keys` arrived.
-    keys_ms: u64,
+    /// The local times of the request for `keys` and of its response.
+    keys_ms: (u64, u64),
     /// An evaluation has failed under the pinned key since the latest flush.
     pub is_key_suspect: bool,
     /// The metrics that the collector lists. No other is assigned to an epoch.
@@ -46,6 +48,10 @@ struct EvaluationRound {
     /// The schedules whose request has not succeeded yet.
     remaining_ids: VecDeque<ScheduleId>,
     has_started: bool,
+    has_failed: bool,
+    /// Selects the first schedule. It varies with the signed slot, so that an application that always
+    /// exits within a round gets the randomness of each schedule in turn.
+    rotation: usize,
 }
 
 impl Preparation {
@@ -81,7 +87,9 @@ impl ClientCore {
         let is_due = self.timers.get_preparation_due_ms() <= now_ms
             && !self.timers.is_epoch_valid(now_ms)
             && self.state.active.needs_current_epoch(&self.config, now_ms);
-        let plan = (self.preparation.keys.as_ref()).map_or(Plan::Keys, |_| Plan::Config);
+        let is_recent = now_ms.abs_diff(self.preparation.keys_ms.1) <= MAX_RESPONSE_AGE_MS;
+        let keys = self.preparation.keys.as_ref().filter(|_| is_recent);
+        let plan = keys.map_or(Plan::Keys, |_| Plan::Config);
         is_due.then_some(PlannedRequest::Preparation(plan))
     }
 
@@ -109,6 +117,8 @@ impl ClientCore {
                 .iterate_used_schedules()
                 .map(|schedule| schedule.id)
                 .collect();
+            let index = round.rotation.checked_rem(round.remaining_ids.len())?;
+            round.remaining_ids.rotate_left(index);
         }
         if !is_in_round {
             (round.input_count, round.has_started) = (input_count, false);
@@ -160,15 +170,17 @@ impl ClientCore {
         destination: Destination,
         result: RequestResult,
         failure: Failure,
-        now_ms: u64,
+        local_ms: RangeInclusive<u64>,
     ) {
+        let (start_ms, now_ms) = local_ms.into_inner();
         let is_epoch_request = !matches!(step, PreparationStep::Evaluation(..));
         let server = (destination.service, destination.index);
         let result = match step {
             PreparationStep::Keys => (self.randomness)
                 .decode_response(destination, result, OK_STATUS, decode_document)
                 .map(|keys| {
-                    (self.preparation.keys, self.preparation.keys_ms) = (Some(keys), now_ms)
+                    (self.preparation.keys, self.preparation.keys_ms) =
+                        (Some(keys), (start_ms, now_ms))
                 }),
             PreparationStep::Config(keys) => (self.collector)
                 .decode_response(destination, result, OK_STATUS, decode_document)
@@ -188,8 +200,9 @@ impl ClientCore {
             return;
         };
         // A schedule whose key is unavailable must not hold up the others.
-        let remaining_ids = &mut self.preparation.round.remaining_ids;
-        remaining_ids.rotate_left(remaining_ids.len().min(1));
+        let round = &mut self.preparation.round;
+        (round.remaining_ids).rotate_left(round.remaining_ids.len().min(1));
+        round.has_failed = true;
         if is_epoch_request {
             self.expire_by_local_clock(now_ms);
         } else if server.0 == Service::Randomness {
@@ -228,11 +241,13 @@ impl ClientCore {
                 self.collector.select_random_url(generator);
                 self.randomness.advance_url();
             })?;
-        let (keys_ms, start_ms) = (self.preparation.keys_ms, schedule.start_ms(key.epoch));
-        let time_ms = match read_service_time_ms(keys, schedule, key.epoch, keys_ms) {
-            Some(time_ms) => time_ms.saturating_add(now_ms.saturating_sub(keys_ms)),
+        let (request_ms, keys_ms) = self.preparation.keys_ms;
+        let service_ms = read_service_time_ms(keys, schedule, key.epoch, request_ms..=keys_ms)
+            .map(|time_ms| time_ms.saturating_add(now_ms).saturating_sub(keys_ms));
+        let time_ms = match service_ms {
+            Some(time_ms) => time_ms,
             None if schedule.epoch_at(now_ms) == key.epoch => now_ms,
-            None => start_ms.saturating_add(MAX_UNVERIFIED_AGE_MS),
+            None => (schedule.start_ms(key.epoch)).saturating_add(MAX_UNVERIFIED_AGE_MS),
         };
         let is_distant = |time_s: u64| time_s.abs_diff(now_ms / 1000) > MAX_CLOCK_OFFSET_MS / 1000;
         let announcement = Announcement {
@@ -240,6 +255,7 @@ impl ClientCore {
             envelope_key: None,
             slot: Slot(0),
             time_ms: time_ms..=time_ms,
+            service_ms,
             has_clock_offset: keys.unix_time_s.is_some_and(is_distant),
         };
         let registered_ids = config.metrics.iter().map(Metric::id).collect();
@@ -274,8 +290,7 @@ impl ClientCore {
             let (epoch, time_ms) = (announcement.key.epoch, &announcement.time_ms);
             let previous_key = partition.get_pinned_key();
             partition.pin_epoch(announcement, now_ms, &mut *self.generator)?;
-            let previous_epoch = previous_key.map(|key| key.epoch);
-            partition.finish_periods(announcement, previous_epoch, &config.metrics, now_ms, drops);
+            partition.apply_announced_time(announcement, &config.metrics, now_ms, drops);
             partition.drop_retired_metrics(&retired_ids, drops);
             partition.retire_ended_epochs(announcement, config, now_ms, drops);
             partition.expire_queued_totals(&config.metrics, drops);
@@ -288,12 +303,20 @@ impl ClientCore {
             if previous_key != Some(announcement.key) {
                 self.timers.reset_preparation();
                 self.mixing.replicas.clear_backoffs();
+                self.preparation.round = EvaluationRound::default();
             }
         }
         self.timers
             .validate_epoch(ends_ms.into_iter().min(), now_ms);
         self.timers.earliest_rollover_ms = now_ms.saturating_add(rollover_delay_ms);
-        self.preparation.round = EvaluationRound::default();
+        // A round may outlast an announcement. One that has failed must not hold up new values.
+        if !self.preparation.is_in_round() || self.preparation.round.has_failed {
+            let timed = &announcements[usize::from(self.session_schedule.id.number())];
+            self.preparation.round = EvaluationRound {
+                rotation: timed.key.epoch.index() as usize + usize::from(timed.slot.0),
+                ..EvaluationRound::default()
+            };
+        }
         self.preparation.registered_ids = registered_ids;
         self.preparation.retired_ids = retired_ids;
         if let Some(metric) = self.find_unregistered_metric() {
@@ -332,16 +355,21 @@ impl ClientCore {
     }
 }
 
-/// Returns the time of the replica whose `keys` arrived at `now_ms`, unless it is far from `epoch`.
-/// The local clock supplies the fraction of a second.
+/// Returns the time of the replica at the end of `local_ms`, in which the client has requested and
+/// received its `keys`, unless it is far from `epoch`. A local clock that this time does not refute is right.
 pub(super) fn read_service_time_ms(
     keys: &KeysDocument,
     schedule: &EpochSchedule,
     epoch: Epoch,
-    now_ms: u64,
+    local_ms: RangeInclusive<u64>,
 ) -> Option<u64> {
+    let (start_ms, now_ms) = local_ms.into_inner();
     let second_ms = keys.unix_time_s?.saturating_mul(1000);
+    let last_ms = second_ms.saturating_add(999);
+    let is_right = start_ms <= last_ms && second_ms <= now_ms;
     let epoch_ms = second_ms.clamp(schedule.start_ms(epoch), schedule.end_ms(epoch));
-    (epoch_ms.abs_diff(second_ms) <= MAX_CLOCK_OFFSET_MS)
-        .then(|| now_ms.clamp(second_ms, second_ms.saturating_add(999)))
+    (epoch_ms.abs_diff(second_ms) <= MAX_CLOCK_OFFSET_MS).then(|| match is_right {
+        true => now_ms,
+        false => now_ms.clamp(second_ms, last_ms),
+    })
 }

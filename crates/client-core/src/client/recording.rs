@@ -113,7 +113,7 @@ impl ClientCore {
             return Ok(());
         }
         if metric.aggregate().is_some() {
-            partition.update_total(encoded, max_count, now_ms, &mut self.drops)?;
+            partition.update_total(encoded, &self.config.metrics, max_count, now_ms)?;
             if partition.has_period_for_announcement(now_ms) {
                 self.mixing.observe_measurement(now_ms);
             }
@@ -135,10 +135,15 @@ impl ClientCore {
             // Otherwise the next epoch's first value could be dropped as this epoch's second.
             self.timers.invalidate_epoch();
         }
+        let is_first_value = is_single_value && partition.count_pending(metric) == 1;
+        let end_ms = partition.get_open_end_ms(now_ms).filter(|_| is_first_value);
         if has_budget && !is_redundant {
             let budget = self.state.active.get_session_budget();
             budget.observe_activity(&self.session_schedule, now_ms);
-            if let Some(session_ms) = budget.advance_first_run_session(now_ms) {
+            let (schedule, generator) = (&self.session_schedule, &mut *self.generator);
+            let session_ms = (budget.advance_first_run_session(now_ms))
+                .or_else(|| budget.advance_final_session(schedule, end_ms?, generator));
+            if let Some(session_ms) = session_ms {
                 self.mixing.advance_session(session_ms);
             }
         }
@@ -225,7 +230,7 @@ impl ClientCore {
 
     pub(super) fn count_due_totals(&self, now_ms: u64) -> usize {
         (self.state.iterate_partitions())
-            .map(|partition| partition.count_due_totals(now_ms))
+            .map(|partition| partition.count_due_totals(&self.config.metrics, now_ms))
             .sum()
     }
 

@@ -19,8 +19,10 @@ pub(crate) struct Announcement {
     pub envelope_key: Option<EnvelopeKey>,
     /// A slot that has started.
     pub slot: Slot,
-    /// The bounds of the time of the services.
+    /// The time of the services is at least its start. It exceeds its end only if the slot is outdated.
     pub time_ms: RangeInclusive<u64>,
+    /// The time that a randomness replica has told.
+    pub service_ms: Option<u64>,
     /// The local clock differs from that of the services.
     pub has_clock_offset: bool,
 }
@@ -59,7 +61,6 @@ impl Partition {
         config.metrics.iter().any(is_pending)
             || self.epochs.iter().any(is_outdated)
             || self.has_period_for_announcement(now_ms)
-            || self.has_totals_by_wrong_clock()
     }
 
     /// Whether an unsealed measurement is assigned to an epoch that has closed by the local clock.

@@ -47,12 +47,13 @@ impl Partition {
         });
     }
 
-    /// Applies a step of the local clock to the times of the measurements of this process.
+    /// Applies a step of the local clock to the times of the measurements that have an uptime.
     ///
     /// The end of a virtual machine's pause looks like a forward step. So a single value keeps a time
     /// that may have been right: one in or after the pinned epoch, or without a pinned epoch, one that
-    /// is under two epochs from the new time.
+    /// is under two epochs from the new time. That of an earlier process only moves backward.
     pub fn correct_recording_times(&mut self, config: &ClientConfig, uptime_ms: u64, now_ms: u64) {
+        self.aggregates.origin_ms = Some(now_ms.wrapping_sub(uptime_ms) as i64);
         let schedule = &self.schedule;
         for (&id, queue) in &mut self.queues {
             let is_single_value =
@@ -64,6 +65,7 @@ impl Partition {
                 };
                 let expected_ms = now_ms.saturating_sub(uptime_ms.saturating_sub(start_ms));
                 let earliest_ms = match entry.earliest_epoch {
+                    _ if entry.is_restored_single_value => 0,
                     Some(epoch) => schedule.start_ms(epoch),
                     None => {
                         expected_ms.saturating_sub(schedule.get_min_length_ms().saturating_mul(2))

@@ -32,7 +32,7 @@ impl Partition {
                 None => list.push(build_listed(metric, values, 1, None)),
             }
         }
-        for total in self.aggregates.iterate_totals(metric) {
+        for total in self.list_totals(metric) {
             let number = Some(total.number).filter(|_| metric.aggregate() != Some(Aggregate::Last));
             list.push(build_listed(metric, &total.values, 1, number));
         }

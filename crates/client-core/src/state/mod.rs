@@ -8,6 +8,7 @@
 
 mod aggregates;
 mod carriers;
+mod dating;
 mod epochs;
 mod expiry;
 mod extension;
@@ -18,10 +19,13 @@ mod redundancy;
 mod retirement;
 mod session_budget;
 mod single_values;
+mod timing;
+mod totals;
 mod upload_size;
 mod uploads;
 mod version_1;
 mod version_2;
+mod version_4;
 
 use std::collections::BTreeMap;
 
@@ -37,14 +41,16 @@ use self::extension::Extension;
 pub(crate) use self::metric_list::{ListVersion, MetricList};
 pub(crate) use self::partition::{Drops, Partition};
 pub(crate) use self::session_budget::LaterWindows;
+use self::timing::Timing;
 pub(crate) use self::uploads::UnansweredUpload;
 use crate::encoding::{decode_state, encode_state, read_version};
 use crate::sealing::{RandomnessCache, SealedReport, SecretBytes, ShareSet};
 use crate::services::{EpochKey, Numbering};
-use crate::{ClientConfig, DropReason, Result, StoredState};
+use crate::{ClientConfig, Result, StoredState};
 
-/// A state with named schedules. Any other is stored in version 3, which release 0.3 reads too.
-const STATE_VERSION: u8 = 4;
+/// A state with totals, which an earlier release would erase without notice. Any other is stored in
+/// version 4 if it has named schedules, and otherwise in version 3.
+const STATE_VERSION: u8 = 5;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct State {
@@ -67,6 +73,9 @@ pub(crate) struct State {
     /// Those of the other named schedules with which the store was used.
     #[serde(skip)]
     inactive_named: BTreeMap<(ScheduleId, Numbering), Partition>,
+    /// The boot to which the uptimes in the partitions apply. It is stored with their [`timing`].
+    #[serde(skip)]
+    boot_id: Option<u64>,
 }
 
 /// What follows the drops in a stored state.
@@ -77,6 +86,14 @@ struct Trailer {
     first_attempts: Vec<([u8; 32], u64)>,
     /// Those of the active partition, the inactive ones, and then `named`.
     extensions: Vec<Extension>,
+}
+
+/// What may follow the [`Trailer`].
+#[derive(Default, Deserialize)]
+struct TimingTrailer {
+    boot_id: Option<u64>,
+    /// In the order of [`Trailer::extensions`].
+    timings: Vec<Timing>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -127,7 +144,7 @@ pub(crate) struct Entry {
     sealed_values: Zeroizing<Vec<String>>,
     /// `None` in a migrated entry, until its age is first checked.
     recorded_ms: Option<u64>,
-    /// The uptime at `recorded_ms`, if this process recorded it.
+    /// The uptime at `recorded_ms`, if this process recorded it. For a single value, also if this boot did.
     #[serde(skip)]
     uptime_ms: Option<u64>,
     /// An earlier process recorded it, and its metric has one value per epoch or is not known yet.
@@ -161,6 +178,22 @@ fn assume_single_value() -> bool {
     true
 }
 
+/// Decodes a state of version 3 or later. That of release 0.3.1 ends after the drops.
+fn decode_parts(
+    bytes: &[u8],
+    version: Option<u8>,
+) -> Option<(State, Drops, Trailer, TimingTrailer)> {
+    decode_state(bytes)
+        .or_else(|| {
+            let (state, drops, trailer) = decode_state(bytes).filter(|_| version < Some(5))?;
+            Some((state, drops, trailer, TimingTrailer::default()))
+        })
+        .or_else(|| {
+            let (state, drops) = decode_state(bytes).filter(|_| version == Some(3))?;
+            Some((state, drops, Trailer::default(), TimingTrailer::default()))
+        })
+}
+
 impl State {
     /// Decodes the state and activates the partition of the configured schedule.
     pub fn open(stored: StoredState, config: &ClientConfig, drops: &mut Drops) -> Result<Self> {
@@ -171,25 +204,19 @@ impl State {
             StoredState::Saved(bytes) => match read_version(bytes, STATE_VERSION)? {
                 Some(1) => decode_state(bytes).map(|old: version_1::State| old.migrate(numbering)),
                 Some(2) => decode_state(bytes).map(version_2::State::migrate),
-                version => decode_state(bytes)
-                    // The state of release 0.3.1 ends after the drops.
-                    .or_else(|| {
-                        let (state, drops) = decode_state(bytes).filter(|_| version == Some(3))?;
-                        Some((state, drops, Trailer::default()))
-                    })
-                    .map(|(mut state, stored_drops, trailer): (Self, _, Trailer)| {
-                        (*drops, first_attempts) = (stored_drops, trailer.first_attempts);
-                        (state.metric_list, state.inactive_named) =
-                            (trailer.metric_list, trailer.named);
-                        let partitions = [&mut state.active]
-                            .into_iter()
-                            .chain(state.inactive.values_mut())
-                            .chain(state.inactive_named.values_mut());
-                        for (partition, extension) in partitions.zip(trailer.extensions) {
-                            partition.restore_extension(extension);
-                        }
-                        state
-                    }),
+                version => decode_parts(bytes, version).map(|parts| {
+                    let (mut state, stored_drops, trailer, timing) = parts;
+                    (*drops, first_attempts) = (stored_drops, trailer.first_attempts);
+                    (state.metric_list, state.inactive_named, state.boot_id) =
+                        (trailer.metric_list, trailer.named, timing.boot_id);
+                    for (partition, extension) in state.iterate_all_mut().zip(trailer.extensions) {
+                        partition.restore_extension(extension);
+                    }
+                    for (partition, timing) in state.iterate_all_mut().zip(timing.timings) {
+                        partition.restore_timing(timing);
+                    }
+                    state
+                }),
             },
             StoredState::Lost => None,
         };
@@ -228,22 +255,47 @@ impl State {
             .iterate_partitions()
             .flat_map(Partition::iterate_first_attempts);
         let attempts = Vec::from_iter(attempts);
-        // Release 0.3.1 can open a state without named schedules, and ignores what follows the drops.
-        let version = if named.is_empty() { 3 } else { STATE_VERSION };
         let partitions = [&self.active]
             .into_iter()
             .chain(self.inactive.values())
             .chain(named.values().copied());
+        let has_totals = partitions.clone().any(|own| !own.aggregates.is_empty());
+        // An earlier release ignores the trailers that it does not know.
+        let version = match has_totals {
+            true => STATE_VERSION,
+            false => 3 + u8::from(!named.is_empty()),
+        };
+        let has_boot_id = self.boot_id.is_some();
+        let has_timing = partitions.clone().any(|own| own.has_timing(has_boot_id));
         if named.is_empty()
             && attempts.is_empty()
             && self.metric_list.is_none()
+            && !has_timing
             && !partitions.clone().any(Partition::has_extension)
         {
             return encode_state(version, &(self, drops));
         }
-        let extensions = Vec::from_iter(partitions.map(Partition::build_extension));
+        let extensions = Vec::from_iter(partitions.clone().map(Partition::build_extension));
         let trailer = (&self.metric_list, &named, attempts, extensions);
-        encode_state(version, &(self, drops, trailer))
+        if !has_timing {
+            return encode_state(version, &(self, drops, trailer));
+        }
+        let timings = Vec::from_iter(partitions.map(|own| own.build_timing(has_boot_id)));
+        encode_state(version, &(self, drops, trailer, (self.boot_id, timings)))
+    }
+
+    /// Keeps the stored uptimes only if they are of this process's boot.
+    pub fn observe_boot(&mut self, boot_id: Option<u64>) {
+        if std::mem::replace(&mut self.boot_id, boot_id) != boot_id || boot_id.is_none() {
+            self.iterate_all_mut().for_each(Partition::forget_uptimes);
+        }
+    }
+
+    /// Ends an opt-out. The totals of the current periods lack the calls until now.
+    pub fn enable(&mut self) {
+        if !std::mem::replace(&mut self.is_enabled, true) {
+            (self.iterate_all_mut()).for_each(|own| own.aggregates = Aggregates::new(true));
+        }
     }
 
     /// Iterates over the partitions of the configured schedules, the default one first.
@@ -272,13 +324,7 @@ impl State {
     /// Erases every value, report and secret. The pinned epochs remain.
     pub fn erase_partitions(&mut self) {
         self.metric_list = None;
-        self.iterate_partitions_mut()
-            .for_each(Partition::erase_content);
-        let inactive = self
-            .inactive
-            .values_mut()
-            .chain(self.inactive_named.values_mut());
-        inactive.for_each(Partition::erase_content);
+        self.iterate_all_mut().for_each(Partition::erase_content);
     }
 
     /// No service announces the epochs of another schedule, so the local clock expires them.
@@ -293,9 +339,7 @@ impl State {
             partition.expire_secrets(now_ms);
             let has_budget = partition.session_budget.is_some();
             partition.expire_measurements(has_budget, None, now_ms, drops);
-            let current_epoch = partition.estimate_epoch(now_ms);
-            let is_expired = |epoch: Epoch, _| epoch.next() < current_epoch;
-            (partition.aggregates).drop_totals(DropReason::Expired, drops, is_expired);
+            partition.expire_totals(now_ms, drops);
         }
         self.inactive.retain(|_, partition| !partition.is_empty());
         self.inactive_named
@@ -313,7 +357,15 @@ impl State {
             named: Vec::new(),
             inactive_named: BTreeMap::new(),
             metric_list: None,
+            boot_id: None,
         }
+    }
+
+    /// Until the named schedules are activated, this is the order of the stored state.
+    fn iterate_all_mut(&mut self) -> impl Iterator<Item = &mut Partition> {
+        ([&mut self.active].into_iter().chain(&mut self.named))
+            .chain(self.inactive.values_mut())
+            .chain(self.inactive_named.values_mut())
     }
 
     fn activate_partition(&mut self, numbering: Numbering) {

@@ -33,9 +33,10 @@ pub(crate) struct Partition {
     /// A lost state may have held a secret for the next epoch to be pinned.
     pub(super) has_lost_secret: bool,
     pub(super) session_budget: Option<SessionBudget>,
-    /// This field and the next are stored in the [`super::extension`].
+    /// It is stored in the [`super::timing`].
     #[serde(skip)]
     pub aggregates: Aggregates,
+    /// It is stored in the [`super::extension`].
     #[serde(skip)]
     pub(super) sent: Vec<SentMeasurement>,
 }
@@ -62,7 +63,7 @@ impl Partition {
             queues: BTreeMap::new(),
             has_lost_secret,
             session_budget: None,
-            aggregates: Aggregates::default(),
+            aggregates: Aggregates::new(has_lost_secret),
             sent: Vec::new(),
         }
     }
@@ -75,14 +76,15 @@ impl Partition {
             queue.retain_mut(|entry| {
                 entry.is_restored_single_value = entry.recorded_ms.is_some()
                     && metric.is_some_and(|metric| metric.mode() != Mode::AllValues);
+                entry.uptime_ms.take_if(|_| !entry.is_restored_single_value);
                 let is_kept = entry.is_sealed()
                     || metric.is_some_and(|metric| metric.validate_values(&entry.values).is_ok());
                 drops.extend((!is_kept).then_some((id, DropReason::MetricRemoved)));
                 is_kept
             });
         }
-        let is_removed = |_, id| metrics.iter().all(|metric| metric.id() != id);
-        (self.aggregates).drop_totals(DropReason::MetricRemoved, drops, is_removed);
+        let is_removed = |id| metrics.iter().all(|metric| metric.id() != id);
+        self.drop_totals(DropReason::MetricRemoved, drops, is_removed);
         self.erase_unused_state();
     }
 

@@ -13,7 +13,7 @@ impl Partition {
         for (id, queue) in self.queues.extract_if(.., |id, _| ids.contains(id)) {
             drops.extend(queue.iter().map(|_| (id, DropReason::MetricRetired)));
         }
-        (self.aggregates).drop_totals(DropReason::MetricRetired, drops, |_, id| ids.contains(&id));
+        self.drop_totals(DropReason::MetricRetired, drops, |id| ids.contains(&id));
         self.erase_unused_state();
     }
 }

@@ -4,6 +4,8 @@
 //! delivers. The others are *spare*, and are spread over the expected duration of the current *visit*:
 //! a period of use of up to 16 slots. What the epoch's last visit leaves behind misses the epoch, so
 //! the visit that is probably the last also gets the reserved sessions, except one.
+//!
+//! A single value cannot move to a later epoch. If no session of its epoch remains, it gets a *final* one.
 
 use std::ops::Range;
 
@@ -24,6 +26,9 @@ const MAX_REMAINING_INTERVAL_COUNT: u64 = 3;
 const FIRST_RUN_MS: u64 = 60_000;
 /// That session leaves a few seconds for its requests.
 const FIRST_RUN_SESSION_MS: u64 = 55_000;
+
+/// A final session is in this many slots before the epoch's end, so that it takes all values until then.
+const FINAL_SLOT_COUNT: u64 = 2;
 
 /// All times are on the local clock. Its errors affect the predictions, but not the count.
 #[derive(Default, Serialize, Deserialize)]
@@ -95,6 +100,22 @@ impl SessionBudget {
         })
     }
 
+    /// Unless the next session precedes `end_ms`, moves it to shortly before that, and returns its time.
+    pub fn advance_final_session(
+        &mut self,
+        schedule: &Schedule,
+        end_ms: u64,
+        generator: &mut Generator,
+    ) -> Option<u64> {
+        (end_ms <= self.next_session_ms.end).then(|| {
+            let start_ms = get_final_start_ms(schedule, end_ms);
+            // The second half is left for retries.
+            let due_ms = generator.random_range(start_ms..=start_ms.midpoint(end_ms));
+            self.next_session_ms = self.next_session_ms.start.min(start_ms)..due_ms;
+            due_ms
+        })
+    }
+
     /// Counts a successful session, and returns the time of a running application's next one.
     pub fn observe_session(
         &mut self,
@@ -152,4 +173,10 @@ impl SessionBudget {
                 .max(remaining_ms / spare_count),
         }
     }
+}
+
+/// Returns the earliest time of a final session before `end_ms`. `schedule` has the budget.
+pub(super) fn get_final_start_ms(schedule: &Schedule, end_ms: u64) -> u64 {
+    let slot_ms = schedule.get_min_length_ms() / u64::from(SLOTS_PER_EPOCH);
+    end_ms.saturating_sub(FINAL_SLOT_COUNT * slot_ms)
 }

@@ -5,8 +5,9 @@
 
 use std::ops::RangeInclusive;
 
-use asterism_protocol::Mode;
+use asterism_protocol::{Mode, Schedule};
 
+use super::session_budget::get_final_start_ms;
 use super::{Drops, Entry, Partition};
 
 use crate::{ClientConfig, DropReason, MAX_CLOCK_OFFSET_MS};
@@ -57,6 +58,26 @@ impl Partition {
             }
         }
         self.erase_unused_state();
+    }
+
+    /// Returns the end of the pinned epoch, if the local clock is in it and the client can report in it.
+    pub fn get_open_end_ms(&self, now_ms: u64) -> Option<u64> {
+        let (&epoch, state) = self.epochs.last_key_value()?;
+        (state.secret.is_some() && self.schedule.epoch_at(now_ms) == epoch)
+            .then(|| self.schedule.end_ms(epoch))
+    }
+
+    /// Whether a single value waits in the time of a final session. `schedule` has the session budget.
+    pub fn has_expiring_single_value(
+        &self,
+        config: &ClientConfig,
+        schedule: &Schedule,
+        now_ms: u64,
+    ) -> bool {
+        let metrics = (config.metrics.iter()).filter(|metric| metric.mode() != Mode::AllValues);
+        let mut entries = (metrics.filter_map(|metric| self.queues.get(&metric.id()))).flatten();
+        (self.get_open_end_ms(now_ms)).is_some_and(|ms| get_final_start_ms(schedule, ms) <= now_ms)
+            && entries.any(|entry| !entry.is_redundant)
     }
 
     /// Whether [`Self::expire_single_values`] needs the exact time of the services.

@@ -57,10 +57,10 @@ async fn package_passes_the_shared_scenarios() {
 }
 
 /// A package has no batch call, reports a full queue later, and does not show its writes. The limit
-/// of sessions would make it wait in real time.
+/// of sessions would make it wait in real time. Its driver's clock stands still during a call.
 fn is_supported(scenario: &Scenario) -> bool {
     let is_supported_step = |step: &Step| match step {
-        Step::ResetWriteCount => false,
+        Step::ResetWriteCount | Step::SuspendInRequestS(_) => false,
         Step::Expect(expected) => !expected.contains_key("write_count"),
         Step::Record {
             measurements,

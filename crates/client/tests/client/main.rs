@@ -15,6 +15,7 @@ mod mock_relays;
 mod named_schedules;
 mod oblivious;
 mod opt_out;
+mod periods;
 mod persistence;
 mod private_sample;
 mod random_use;

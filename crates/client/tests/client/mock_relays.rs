@@ -33,6 +33,12 @@ pub struct RelayState {
     pub envelope_seed: u32,
     /// The relays serve the configuration of this time instead of the current one.
     pub configuration_ms: Option<u64>,
+    /// The client is suspended for this long before it gets the next response.
+    pub suspension: Option<Duration>,
+    /// The sum of those suspensions, in which Tokio's time has stood still.
+    suspended: Duration,
+    /// The client's clock has an uptime, and this boot ID.
+    pub boot_id: Option<u64>,
     pub features: RelayFeatures,
     /// The relays answer every forwarded evaluation with 503.
     pub refuses_evaluations: bool,
@@ -121,8 +127,10 @@ impl MockRelays {
         self.lock().uploads.iter().map(get_shape).collect()
     }
 
-    fn update_time(&self) -> u64 {
-        let true_ms = self.start.1 + self.start.0.elapsed().as_millis() as u64;
+    /// Returns the time of the services.
+    pub fn update_time(&self) -> u64 {
+        let elapsed = self.start.0.elapsed() + self.lock().suspended;
+        let true_ms = self.start.1 + elapsed.as_millis() as u64;
         self.mock.lock().true_ms = true_ms;
         true_ms
     }
@@ -191,6 +199,14 @@ impl Clock for MockRelays {
         self.update_time();
         self.mock.read_unix_ms()
     }
+
+    fn read_uptime_ms(&self) -> Option<u64> {
+        self.read_boot_id().map(|_| self.update_time())
+    }
+
+    fn read_boot_id(&self) -> Option<u64> {
+        self.lock().boot_id
+    }
 }
 
 #[async_trait]
@@ -254,6 +270,8 @@ impl Transport for MockRelays {
             }
             _ => self.mock.send_request(request).await?,
         };
+        let suspension = self.lock().suspension.take();
+        self.lock().suspended += suspension.unwrap_or_default();
         match fault {
             Some(Fault::LostResponse) => Err("connection reset".into()),
             _ => Ok(response),

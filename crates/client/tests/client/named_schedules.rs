@@ -9,7 +9,9 @@ use asterism_envelope::{
     EnvelopeSecret, EpochConfiguration, FULL_LIST_QUERY, RelayFeatures, ServedDocuments,
     SigningKey, UPLOAD_PATH, Upload,
 };
-use asterism_protocol::{Attribute, Epoch, Header, Metric, PublicKeyBytes, Schedule, Slot};
+use asterism_protocol::{
+    Attribute, Epoch, Header, Metric, PublicKeyBytes, Schedule, ScheduleId, Slot,
+};
 use rand::{SeedableRng, rngs::StdRng};
 
 use crate::mock::derive_key;
@@ -42,6 +44,12 @@ struct Fixture {
     state: Option<Vec<u8>>,
     served_schedule_count: usize,
     refuses_uploads: bool,
+    /// Evaluations of this schedule get 410.
+    destroyed_id: Option<ScheduleId>,
+    round_trip_ms: u64,
+    /// The application exits after this time, or after this many requests.
+    run_ms: u64,
+    max_request_count: usize,
     /// The URL and the body size of each request.
     requests: Vec<(String, usize)>,
     /// The epoch of each stored report's upload, and its header.
@@ -55,13 +63,22 @@ impl Fixture {
             state: None,
             served_schedule_count: 3,
             refuses_uploads: false,
+            destroyed_id: None,
+            round_trip_ms: 0,
+            run_ms: 0,
+            max_request_count: 1000,
             requests: Vec::new(),
             reports: Vec::new(),
         }
     }
 
-    /// Starts the application, records a value of each of `names`, and flushes until the client waits.
-    fn run_session(&mut self, names: &[&str], now_ms: u64) {
+    /// Starts the application, records a value of each of `names`, and flushes until the client waits
+    /// beyond `run_ms`.
+    fn run_session(&mut self, names: &[&str], mut now_ms: u64) {
+        let (end_ms, max_count) = (
+            now_ms + self.run_ms,
+            self.requests.len() + self.max_request_count,
+        );
         let state = self
             .state
             .as_deref()
@@ -78,14 +95,18 @@ impl Fixture {
                     self.state = Some(state.to_vec());
                     core.handle_save_result(true, now_ms);
                 }
+                Action::SendRequest(..) if self.requests.len() == max_count => return,
                 Action::SendRequest(id, request) => {
+                    let is_destroyed = parse_evaluated_epoch(&request.url)
+                        .is_some_and(|epoch| Some(epoch.schedule_id()) == self.destroyed_id);
                     let result = self
                         .serve_request(request, now_ms)
                         .ok_or("no response".to_owned());
+                    now_ms += self.round_trip_ms;
                     core.handle_response(
                         id,
                         result.map(|body| HttpResponse {
-                            status: 200,
+                            status: if is_destroyed { 410 } else { 200 },
                             retry_after: None,
                             body,
                         }),
@@ -93,7 +114,12 @@ impl Fixture {
                     );
                 }
                 Action::Notify(_) => {}
-                Action::Wait(_) => return,
+                Action::Wait(delay) => {
+                    now_ms += delay.as_millis() as u64;
+                    if now_ms >= end_ms {
+                        return;
+                    }
+                }
             }
         }
     }
@@ -101,8 +127,7 @@ impl Fixture {
     fn serve_request(&mut self, request: HttpRequest, now_ms: u64) -> Option<Vec<u8>> {
         let (url, body) = (request.url, request.body.unwrap_or_default());
         self.requests.push((url.clone(), body.len()));
-        if let Some((_, path)) = url.split_once("/epochs/") {
-            let epoch = Epoch::new(path.split_once('/')?.0.parse().unwrap());
+        if let Some(epoch) = parse_evaluated_epoch(&url) {
             return derive_key(0, epoch).evaluate_without_proof(&body).ok();
         }
         if !url.ends_with(UPLOAD_PATH) {
@@ -167,6 +192,11 @@ impl Fixture {
     }
 }
 
+fn parse_evaluated_epoch(url: &str) -> Option<Epoch> {
+    let (number, _) = url.split_once("/epochs/")?.1.split_once('/')?;
+    Some(Epoch::new(number.parse().unwrap()))
+}
+
 fn derive_secret(epoch: Epoch) -> EnvelopeSecret {
     EnvelopeSecret::derive(&epoch.number().to_be_bytes().repeat(8))
 }
@@ -190,6 +220,50 @@ fn requests_do_not_depend_on_which_schedules_have_values() {
     assert_eq!(expected.len(), 6, "{expected:?}");
     for name in NAMES {
         assert_eq!(list_requests(&[name]), expected, "{name}");
+    }
+}
+
+#[test]
+fn padded_evaluations_do_not_end_the_backoff_of_a_schedule_without_a_key() {
+    for start_day in 0..3 {
+        let mut fixture = Fixture {
+            destroyed_id: Some(ScheduleId::DEFAULT),
+            round_trip_ms: 30,
+            run_ms: 60_000,
+            ..Fixture::new()
+        };
+        fixture.run_session(&["weekly", "daily"], START_MS + start_day * DAY_MS);
+        // Each of two replicas has about seven attempts in a minute, and each restarts the session.
+        assert!(fixture.requests.len() < 100, "{}", fixture.requests.len());
+        assert_eq!(fixture.reports.len(), 1);
+    }
+}
+
+#[test]
+fn round_of_evaluations_outlasts_an_announcement() {
+    let mut fixture = Fixture {
+        round_trip_ms: 300,
+        ..Fixture::new()
+    };
+    // An announcement is then valid for 250 ms.
+    fixture.config.named_schedules[0].grace_period_s = 0;
+    fixture.run_session(&NAMES, START_MS);
+    assert_eq!(fixture.reports.len(), 3);
+    assert!(fixture.requests.len() <= 9, "{:?}", fixture.requests);
+}
+
+#[test]
+fn application_that_exits_after_two_requests_delivers_each_schedule_in_turn() {
+    for name in ["weekly", "monthly"] {
+        let mut fixture = Fixture {
+            max_request_count: 2,
+            ..Fixture::new()
+        };
+        fixture.run_session(&[name], START_MS);
+        for day_count in 1..=3 {
+            fixture.run_session(&[], START_MS + day_count * DAY_MS);
+        }
+        assert_eq!(fixture.reports.len(), 1, "{name}");
     }
 }
 

@@ -76,6 +76,9 @@ pub enum Step {
     ResetWriteCount,
     ResetRequestCount,
     FailEvaluations(bool),
+    FailReplicas(bool),
+    FreezeConfiguration(bool),
+    SuspendInRequestS(u64),
     Expect(Map<String, Value>),
     ExpectReports(Vec<(u32, String, String, String)>),
 }
@@ -257,6 +260,16 @@ impl Profile {
             Step::ResetRequestCount => self.relays.lock().urls.clear(),
             Step::FailEvaluations(should_fail) => {
                 self.relays.mock.lock().unreachable_pattern = should_fail.then_some("evaluate")
+            }
+            Step::FailReplicas(should_fail) => {
+                self.relays.mock.lock().unreachable_pattern = should_fail.then_some("randomness")
+            }
+            Step::FreezeConfiguration(is_frozen) => {
+                let true_ms = self.relays.update_time();
+                self.relays.lock().configuration_ms = is_frozen.then_some(true_ms)
+            }
+            Step::SuspendInRequestS(duration_s) => {
+                self.relays.lock().suspension = Some(Duration::from_secs(*duration_s))
             }
             _ => return Err("the step needs a client".into()),
         }

@@ -199,10 +199,13 @@ impl ClientCore {
     }
 
     /// A clock that was set back, or a frozen slot, makes a session due that the count does not allow.
-    fn exceeds_budget(&self, session: &Session) -> bool {
+    fn exceeds_budget(&self, session: &Session, now_ms: u64) -> bool {
         let budget = self.state.find_applicable_budget(&self.config.metrics);
         !self.mixing.relays.is_flushing
             && self.mixing.schedule.needs_budget()
+            && !(self.state.iterate_partitions()).any(|partition| {
+                partition.has_expiring_single_value(&self.config, &self.session_schedule, now_ms)
+            })
             && budget.is_some_and(|budget| budget.is_exhausted(&session.windows))
     }
 
@@ -265,7 +268,7 @@ impl ClientCore {
             return Ok(PlannedRequest::Configuration(relay.index));
         }
         let session = self.mixing.session.as_ref();
-        if session.is_some_and(|session| self.exceeds_budget(session)) {
+        if session.is_some_and(|session| self.exceeds_budget(session, now_ms)) {
             return Err(u64::MAX);
         }
         if let Some(request) = self.plan_time_request(replica, now_ms) {
@@ -282,7 +285,8 @@ impl ClientCore {
         self.plan_upload(now_ms).or_else(|upload_ms| {
             let check_ms = self.get_destruction_check_ms().unwrap_or(u64::MAX);
             (evaluation.or(self.plan_destruction_check(now_ms)))
-                .ok_or(retry_ms.min(upload_ms).min(check_ms))
+                .map_or_else(|| self.plan_time_retry(replica, now_ms), Ok)
+                .map_err(|time_ms| time_ms.min(retry_ms).min(upload_ms).min(check_ms))
         })
     }
 
@@ -292,6 +296,9 @@ impl ClientCore {
         replica: Attempt,
         now_ms: u64,
     ) -> Result<PlannedRequest, u64> {
+        if self.is_epoch_disputed() {
+            return Err(u64::MAX);
+        }
         let session = self.mixing.session.as_ref();
         let (server, due_ms) = match session.and_then(|session| session.forwarder_index) {
             Some(index) => (
@@ -377,11 +384,16 @@ impl ClientCore {
         failure: Option<Failure>,
         now_ms: u64,
     ) {
+        // The success of one schedule must not end the backoff of another that keeps failing.
+        let is_round_complete = !self.preparation.is_in_round();
         let (relays, generator) = (&mut self.mixing.relays, &mut *self.generator);
         let (has_forwarding_failed, has_relay_answered) = match (service, failure) {
             // A replica's answer to a hedge shows that the relay is too slow.
             (Service::Randomness, _) => (failure.is_none(), false),
-            (Service::Collector, None) => return relays.reset_forwarding_backoff(),
+            (Service::Collector, None) if is_round_complete => {
+                return relays.reset_forwarding_backoff();
+            }
+            (Service::Collector, None) => return,
             (Service::Collector, Some(failure)) => (
                 !relays.handle_forwarding_failure(failure, now_ms, generator),
                 failure.status.is_some(),
@@ -402,7 +414,9 @@ impl ClientCore {
             return replicas.handle_failure(index, failure, now_ms, &mut *self.generator);
         }
         replicas.prefer_server(index);
-        replicas.reset_backoff(index);
+        if is_round_complete {
+            replicas.reset_backoff(index);
+        }
     }
 
     pub(super) fn start_configuration(
@@ -591,11 +605,12 @@ fn read_announcement(
         envelope_key: Some(configuration.envelope_key),
         slot,
         time_ms: slot_start_ms..=get_latest_time_ms(own, epoch, slot),
+        service_ms: None,
         has_clock_offset: false,
     })
 }
 
-/// Returns the latest time at which a relay, which may pass a new slot on late, serves `slot`.
+/// Returns the latest time at which a relay normally serves `slot`. In an outage it serves it for longer.
 fn get_latest_time_ms(schedule: &Schedule, epoch: Epoch, slot: Slot) -> u64 {
     get_slot_start_ms(schedule, epoch, Slot(slot.0.saturating_add(2)))
         .saturating_add(MAX_CLOCK_OFFSET_MS)

@@ -18,6 +18,8 @@ use crate::state::{LaterWindows, get_slot_start_ms};
 const MAX_DEBOUNCE_MS: u64 = 2000;
 /// A burst that never pauses ends after this many debounce delays.
 const MAX_DEBOUNCE_COUNT: u64 = 3;
+/// A relay keeps a document for its `max_delay`, which exceeds the slots of a short epoch.
+const MAX_RELAY_DELAY_MS: u64 = 600_000;
 /// The slots at which the windows end, through the first window of the next epoch.
 const WINDOW_END_SLOTS: [u16; 9] = [24, 48, 72, 96, 120, 144, 162, 168, 192];
 /// The same for a named schedule, which has the sessions only if it is shorter than the default one.
@@ -193,7 +195,8 @@ pub(super) fn compute_later_windows(
     };
     // If the clock is wrong, the window must not start early.
     let slot_ms = get_start_ms(slot.0.min(SLOTS_PER_EPOCH - 1));
-    let latest_ms = get_latest_time_ms(schedule, epoch, slot).min(schedule.end_ms(epoch));
+    let latest_ms = get_latest_time_ms(schedule, epoch, slot).saturating_add(MAX_RELAY_DELAY_MS);
+    let latest_ms = latest_ms.min(schedule.end_ms(epoch));
     let time_ms = if (slot_ms..latest_ms).contains(&now_ms) {
         now_ms
     } else {
@@ -220,5 +223,27 @@ pub(super) fn compute_later_windows(
         count: (last_index - next_index) as u8,
         next_ms: get_window_ms(next_index),
         next_epoch_ms: get_window_ms(last_index),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use asterism_protocol::EpochSchedule;
+
+    use super::*;
+
+    #[test]
+    fn slot_that_a_relay_has_kept_for_eight_minutes_does_not_move_the_last_window() {
+        let hourly = EpochSchedule {
+            length_s: 3600,
+            ..EpochSchedule::default()
+        };
+        let config = ClientConfig::new(Vec::new(), Vec::new(), hourly, Vec::new());
+        let (schedule, epoch) = (Schedule::from(hourly), Epoch::new(100));
+        let now_ms = get_slot_start_ms(&schedule, epoch, Slot(150));
+        let slot = schedule.slot_at(epoch, now_ms - 480_000);
+        let windows = compute_later_windows(&config, &schedule, (epoch, slot), now_ms);
+        let get_start_ms = |slot| get_slot_start_ms(&schedule, epoch, Slot(slot));
+        assert_eq!(windows.next_ms, get_start_ms(162)..get_start_ms(167));
     }
 }

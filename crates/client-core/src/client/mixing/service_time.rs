@@ -1,9 +1,14 @@
 //! Asking a randomness replica for the time.
 //!
-//! A signed slot is too coarse to tell the epoch of a single value from near the epoch's start.
-//! And if the local clock is in the next epoch, either it is ahead or the relay's is behind.
+//! A signed slot is only a lower bound of the time. It cannot tell the epoch of a single value from near
+//! the epoch's start, nor date the calls of a total unless it confirms the local clock.
+//!
+//! If the local clock is in a later epoch, either it is ahead or the relay's is behind. That epoch is
+//! *disputed*, and no measurement is assigned to it until a replica has decided.
 //! An *epoch probe* decides that without another connection: replicas refuse to evaluate in an epoch
 //! that has ended, so a verified evaluation that the relay forwards proves its epoch.
+
+use std::ops::RangeInclusive;
 
 use asterism_oprf::BlindedBatch;
 use asterism_protocol::{KeysDocument, Schedules};
@@ -20,7 +25,7 @@ use crate::{ClientError, HttpRequest, MAX_UNVERIFIED_AGE_MS};
 
 /// Replicas that time out would otherwise be asked in turn forever.
 const MAX_FAILURE_COUNT: usize = 3;
-/// The wait for a replica if only the epoch is disputed. A longer one would outlast short sessions.
+/// After this wait for a replica, the session first delivers what does not depend on the answer.
 const EPOCH_CHECK_TIMEOUT_MS: u64 = 5000;
 
 /// It is blinded, and its output is discarded.
@@ -33,7 +38,7 @@ pub(super) struct ServiceTime {
     /// The local time at which the configuration arrived.
     announced_ms: u64,
     failure_count: usize,
-    /// The key of an announced epoch that has just ended by the local clock. If there are several, it is
+    /// The key of an announced epoch that has ended by the local clock. If there are several, it is
     /// the one that ends first, whose evaluation proves them all.
     disputed_key: Option<EpochKey>,
     has_sent_probe: bool,
@@ -50,7 +55,7 @@ impl ServiceTime {
     ) -> Self {
         let keys = announcements.iter().map(|announcement| announcement.key);
         let disputed_keys = (schedules.iter().zip(keys))
-            .filter(|(schedule, key)| schedule.epoch_at(now_ms).count_since(key.epoch) == Some(1));
+            .filter(|(schedule, key)| schedule.epoch_at(now_ms) > key.epoch);
         Self {
             slot_start_ms: (announcements.iter()).fold(0, |ms, own| ms.max(*own.time_ms.start())),
             announced_ms: now_ms,
@@ -73,32 +78,65 @@ impl ServiceTime {
 }
 
 impl ClientCore {
-    /// Returns `None` once the epoch and every single value are decided. If no `replica` answers, the
-    /// earliest time of the signed slot decides.
+    /// Returns `None` once nothing depends on the time, or no `replica` has answered. The earliest time
+    /// of the signed slot then decides the single values, and the rest waits for [`Self::plan_time_retry`].
     pub(super) fn plan_time_request(
         &mut self,
         replica: Attempt,
         now_ms: u64,
     ) -> Option<PlannedRequest> {
-        let session = self.mixing.session.as_ref()?;
-        let time = &session.time;
-        if !self.has_undecided_single_value() {
-            let is_needed = self
-                .state
-                .iterate_partitions()
-                .any(Partition::has_unassigned_measurement);
-            let key = time.disputed_key.filter(|_| is_needed)?;
-            if let Some(relay_index) = session.forwarder_index.filter(|_| !time.has_sent_probe) {
-                return Some(PlannedRequest::EpochProbe(relay_index, key));
-            }
-        }
-        if replica.start_ms <= now_ms && time.failure_count < MAX_FAILURE_COUNT {
+        let (time, is_disputed) = (
+            &self.mixing.session.as_ref()?.time,
+            self.is_epoch_disputed(),
+        );
+        let needs_time = self.has_undecided_single_value() || self.has_undated_totals();
+        let can_ask = replica.start_ms <= now_ms && time.failure_count < MAX_FAILURE_COUNT;
+        if needs_time && can_ask {
             return Some(PlannedRequest::Time(replica.index));
         }
-        let earliest_ms = time.get_earliest_ms(now_ms);
-        let latest_ms = earliest_ms.saturating_add(MAX_UNVERIFIED_AGE_MS);
-        self.apply_service_time(now_ms.clamp(earliest_ms, latest_ms), now_ms);
+        if is_disputed {
+            let request = can_ask.then_some(PlannedRequest::Time(replica.index));
+            return self.plan_epoch_probe().or(request);
+        }
+        if self.has_undecided_single_value() {
+            let earliest_ms = time.get_earliest_ms(now_ms);
+            let latest_ms = earliest_ms.saturating_add(MAX_UNVERIFIED_AGE_MS);
+            self.decide_single_values(now_ms.clamp(earliest_ms, latest_ms), now_ms);
+        }
         None
+    }
+
+    /// Returns the request that a session without other work repeats, or else when it is due.
+    pub(super) fn plan_time_retry(
+        &self,
+        replica: Attempt,
+        now_ms: u64,
+    ) -> Result<PlannedRequest, u64> {
+        let is_waiting = |own: &Partition| own.needs_service_time() && own.has_due_totals(now_ms);
+        if !self.is_epoch_disputed() && !self.state.iterate_partitions().any(is_waiting) {
+            return Err(u64::MAX);
+        }
+        let request = PlannedRequest::Time(replica.index);
+        (replica.start_ms <= now_ms)
+            .then_some(request)
+            .ok_or(replica.start_ms)
+    }
+
+    /// Whether a measurement waits for the decision on a disputed epoch.
+    pub(super) fn is_epoch_disputed(&self) -> bool {
+        (self.mixing.session.as_ref()).is_some_and(|session| session.time.disputed_key.is_some())
+            && (self.state.iterate_partitions()).any(Partition::has_unassigned_measurement)
+    }
+
+    fn plan_epoch_probe(&self) -> Option<PlannedRequest> {
+        let session = self.mixing.session.as_ref()?;
+        let relay_index = session
+            .forwarder_index
+            .filter(|_| !session.time.has_sent_probe)?;
+        Some(PlannedRequest::EpochProbe(
+            relay_index,
+            session.time.disputed_key?,
+        ))
     }
 
     fn has_undecided_single_value(&self) -> bool {
@@ -106,11 +144,20 @@ impl ClientCore {
             .any(|partition| partition.has_undecided_single_value(&self.config))
     }
 
+    fn has_undated_totals(&self) -> bool {
+        (self.state.iterate_partitions()).any(Partition::needs_service_time)
+    }
+
     /// Returns `None` unless a probe is in flight, or time requests on which no single value depends.
+    /// Retries have no deadline, because the link may only be slow.
     pub(super) fn get_epoch_check_deadline_ms(&self) -> Option<u64> {
-        let request = self.queues.evaluation().first()?;
+        let (request, session) = (
+            self.queues.evaluation().first()?,
+            self.mixing.session.as_ref()?,
+        );
         let timeout_ms = match request.step {
-            Step::EpochProbe(_) => EVALUATION_HEDGE_MS,
+            _ if session.time.failure_count >= MAX_FAILURE_COUNT => return None,
+            Step::EpochProbe(_) if session.time.failure_count == 0 => EVALUATION_HEDGE_MS,
             Step::Time if !self.has_undecided_single_value() => EPOCH_CHECK_TIMEOUT_MS,
             _ => return None,
         };
@@ -122,8 +169,10 @@ impl ClientCore {
             && let Some(session) = &mut self.mixing.session
         {
             // After a probe, the replicas are asked.
-            let is_probe = matches!(self.queues.evaluation()[0].step, Step::EpochProbe(_));
-            session.time.disputed_key.take_if(|_| !is_probe);
+            if matches!(self.queues.evaluation()[0].step, Step::Time) {
+                (session.time.failure_count, session.time.has_sent_probe) =
+                    (MAX_FAILURE_COUNT, false);
+            }
             self.queues.clear_evaluation();
         }
     }
@@ -183,15 +232,17 @@ impl ClientCore {
         destination: Destination,
         result: RequestResult,
         failure: Failure,
-        now_ms: u64,
+        local_ms: RangeInclusive<u64>,
     ) {
-        let (index, key) = (destination.index, self.state.active.get_pinned_key());
-        let (Some(session), Some(key)) = (&mut self.mixing.session, key) else {
+        let (index, now_ms) = (destination.index, *local_ms.end());
+        let partitions = self.state.iterate_partitions();
+        let epochs = Vec::from_iter(partitions.flat_map(|own| Some(own.get_pinned_key()?.epoch)));
+        let (Some(session), Some(&epoch)) = (&mut self.mixing.session, epochs.first()) else {
             return;
         };
         let decode_time = |body| {
             let keys: KeysDocument = decode_document(body)?;
-            if let Some(EpochKey { epoch, .. }) = session.time.disputed_key {
+            for &epoch in &epochs {
                 let own_keys =
                     select_keys(&keys, epoch.schedule_id()).map_err(|error| error.to_string())?;
                 if own_keys.current_epoch > epoch {
@@ -201,9 +252,12 @@ impl ClientCore {
                     }));
                 }
             }
-            read_service_time_ms(&keys, &self.config.schedule, key.epoch, now_ms)
+            let schedules = self.config.schedules();
+            read_service_time_ms(&keys, &self.config.schedule, epoch, local_ms)
+                .map(|time_ms| time_ms.max(session.time.slot_start_ms))
+                .filter(|&time_ms| epochs.iter().all(|&own| time_ms < schedules.end_ms(own)))
                 .map(Ok)
-                .ok_or_else(|| format!("unix_time_s is not a time in epoch {}", key.epoch))
+                .ok_or_else(|| format!("unix_time_s is not a time in epoch {epoch}"))
         };
         match (self.randomness).decode_response(destination, result, OK_STATUS, decode_time) {
             Ok(Err(disagreement)) => {
@@ -214,12 +268,22 @@ impl ClientCore {
                 self.mixing.end_session();
             }
             Ok(Ok(time_ms)) => {
-                let time_ms = time_ms.max(session.time.slot_start_ms);
+                session.time.disputed_key = None;
                 self.queues.clear_evaluation();
                 self.mixing.replicas.prefer_server(index);
-                self.apply_service_time(time_ms, now_ms);
+                for partition in self.state.iterate_partitions_mut() {
+                    partition.finish_periods(
+                        time_ms,
+                        &self.config.metrics,
+                        now_ms,
+                        &mut self.drops,
+                    );
+                }
+                self.decide_single_values(time_ms, now_ms);
             }
             Err(error) => {
+                // The relay may reach a replica that the client does not.
+                session.time.has_sent_probe = false;
                 session.time.failure_count += 1;
                 self.events.push_back(Event::Failed(error));
                 (self.mixing.replicas).handle_failure(index, failure, now_ms, &mut *self.generator);
@@ -227,10 +291,7 @@ impl ClientCore {
         }
     }
 
-    fn apply_service_time(&mut self, time_ms: u64, now_ms: u64) {
-        if let Some(session) = &mut self.mixing.session {
-            session.time.disputed_key = None;
-        }
+    fn decide_single_values(&mut self, time_ms: u64, now_ms: u64) {
         for partition in self.state.iterate_partitions_mut() {
             partition.expire_single_values(
                 &(time_ms..=time_ms),
