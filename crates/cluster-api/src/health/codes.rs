@@ -46,8 +46,9 @@ define_codes! {
         "Start the nodes that hold the shard. A slow or full disk is not lost: relieve it, and keep \
          its data. Only if most replicas are lost or damaged for good, run `asterism recover`.";
     ResultsUnavailable = "results_unavailable", Critical Condition,
-        "Start a node that holds the result files, restore them from a backup, or give them up \
-         with `asterism epoch force-close`.";
+        "Start a node that holds the result files, or wait while the nodes restore them from the \
+         report log. If that lacks them too, restore them from a backup, or give them up with \
+         `asterism epoch force-close`.";
     EpochStopped = "epoch_stopped", Critical Condition,
         "Treat its counts as lower bounds. The next epoch takes reports again.";
     EpochRebuilding = "epoch_rebuilding", Critical Condition,

@@ -232,10 +232,15 @@ impl Downloader {
         download_id: u64,
         response: Option<StoreResponse>,
     ) {
-        let part = match response {
-            Some(StoreResponse::Object(Some(object))) => decode_result_part(&object),
+        let part = match &response {
+            Some(StoreResponse::Object(Some(object))) => decode_result_part(object),
             _ => None,
         };
+        if let (Some(_), None, Purpose::Result(result)) =
+            (&response, &part, self.downloads[&download_id].purpose)
+        {
+            targets.results.record_unlogged_result(result);
+        }
         let response = match part {
             None => Response::Failed(Unavailable::ResultMissing),
             Some((_, part)) if self.downloads[&download_id].transfer_id.is_some() => {

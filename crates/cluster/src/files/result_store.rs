@@ -43,6 +43,8 @@ pub(crate) struct ResultStore {
     diverged_results: BTreeSet<ResultId>,
     /// The peers whose last answer was that they have no copy of a missing file.
     refusals: BTreeSet<(ResultId, NodeId)>,
+    /// The missing files of which the report log has proved to lack a part, or to have a damaged one.
+    unlogged_results: BTreeSet<ResultId>,
     open_files: VecDeque<(ResultId, Arc<ResultFile>)>,
 }
 
@@ -202,6 +204,7 @@ impl ResultStore {
         self.diverged_results = diverged;
         self.refusals
             .retain(|(result, _)| self.missing_results.contains(result));
+        (self.unlogged_results).retain(|result| self.missing_results.contains(result));
         // A backup may be damaged, and the intact files of an epoch take effect together.
         let unverified_epochs =
             BTreeSet::from_iter(self.unverified_results.iter().map(|result| result.epoch));
@@ -362,6 +365,14 @@ impl ResultStore {
     /// Returns false if `source` had refused before.
     pub fn record_refusal(&mut self, result: ResultId, source: NodeId) -> bool {
         self.refusals.insert((result, source))
+    }
+
+    pub fn record_unlogged_result(&mut self, result: ResultId) {
+        self.unlogged_results.insert(result);
+    }
+
+    pub fn unlogged_results(&self) -> &BTreeSet<ResultId> {
+        &self.unlogged_results
     }
 
     pub fn forget_refusal(&mut self, result: ResultId, source: NodeId) {

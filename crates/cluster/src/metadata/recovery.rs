@@ -305,6 +305,7 @@ mod tests {
             results: BTreeSet::new(),
             key_counts: BTreeMap::new(),
             stored_metadata: None,
+            unlogged_results: Default::default(),
             awaited_nodes: BTreeSet::new(),
             version,
         };

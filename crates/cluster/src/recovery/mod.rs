@@ -85,6 +85,9 @@ pub(crate) struct NodeSurvey {
     /// The version of the node's build. `None` before version 4.
     #[serde(default, with = "asterism_storage::since_v4")]
     pub version: Option<FormatVersion>,
+    /// The result files that the node has failed to restore, because the report log lacks them.
+    #[serde(default, with = "asterism_storage::since_v6")]
+    pub unlogged_results: BTreeSet<ResultId>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

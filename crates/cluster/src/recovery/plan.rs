@@ -114,6 +114,11 @@ pub(crate) enum RecoveryError {
     EpochOpen(Epoch),
     #[error("every shard of epoch {0} has a majority, so it closes by itself")]
     EpochClosing(Epoch),
+    #[error(
+        "the report log may have the result files of epoch {0}, and the nodes are restoring them; wait, \
+         or repair its store. Only a file that is missing or damaged there can be given up"
+    )]
+    ResultsLogged(Epoch),
 }
 
 enum GroupCondition<'a> {
@@ -257,9 +262,17 @@ impl Surveys {
                 None => return Err(RecoveryError::EpochClosing(epoch)),
             },
             EpochState::Closed => {
-                let lost_results = self.list_lost_results(metadata, epoch);
+                let mut lost_results = self.list_lost_results(metadata, epoch);
                 if lost_results.is_empty() || scope.has_acted {
                     return Ok(Step::Finish);
+                }
+                lost_results.retain(|result| {
+                    let mut nodes = self.0.values();
+                    !metadata.facts.is_enabled
+                        || nodes.any(|node| node.unlogged_results.contains(result))
+                });
+                if lost_results.is_empty() {
+                    return Err(RecoveryError::ResultsLogged(epoch));
                 }
                 Step::Commit(RecoveryChanges {
                     lost_results,

@@ -82,6 +82,7 @@ impl Inspector<'_> {
             tombstone: state.tombstone.clone(),
             replicas: replicas.collect(),
             results: self.results.iterate_stored().collect(),
+            unlogged_results: self.results.unlogged_results().clone(),
             key_counts: key_counts.clone(),
             awaited_nodes: self.rollback.awaited_nodes().clone(),
             version: Some(FormatVersion::CURRENT),

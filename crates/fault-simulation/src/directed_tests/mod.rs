@@ -7,6 +7,7 @@ mod deletion;
 mod disk_space;
 mod elasticity;
 mod failing_files;
+mod forced_closes;
 mod health;
 mod idle_epochs;
 mod log_replay;
