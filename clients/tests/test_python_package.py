@@ -68,7 +68,8 @@ from asterism_client import Client, ClientError
 from metrics import DEFINITIONS
 
 def open_client(directory, **options):
-    return Client({json.dumps(CONFIG)!r}, directory, definitions=DEFINITIONS, sends_automatically=False, **options)
+    config = {json.dumps(CONFIG | {"minimum_threshold": 2})!r}
+    return Client(config, directory, definitions=DEFINITIONS, sends_automatically=False, **options)
 """
 
 

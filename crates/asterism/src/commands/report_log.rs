@@ -10,7 +10,7 @@ use super::DirectoryArgument;
 use crate::config::Config;
 use crate::files::write_private_file;
 use crate::input::read_toml;
-use crate::setup::recovery_key::install_recovery_key;
+use crate::setup::recovery_key::{install_recovery_key, read_recovery_key};
 use crate::setup::{BucketOptions, LogLocation, layout, set_config_section};
 use crate::terminal::print_line;
 
@@ -24,6 +24,9 @@ pub enum Arguments {
         url: Option<String>,
         #[command(flatten)]
         bucket: BucketOptions,
+        /// Create a new recovery-key.json in place of one that is lost or leaked.
+        #[arg(long)]
+        replace_recovery_key: bool,
     },
 }
 
@@ -32,12 +35,27 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         cluster,
         url,
         bucket,
+        replace_recovery_key,
     } = arguments;
     let directory = &cluster.directory;
     let node_directories = layout::find_node_directories(directory)?;
     let configs = (node_directories.iter())
         .map(|node_directory| read_toml(&node_directory.join(layout::CONFIG_FILE)))
         .collect::<Result<Vec<Config>>>()?;
+    let own_key = read_recovery_key(directory)?.map(|key| key.derive_public_key());
+    let node_keys = Vec::from_iter(
+        configs
+            .iter()
+            .filter_map(|config| config.cluster.as_ref()?.recovery_public_key),
+    );
+    ensure!(
+        replace_recovery_key
+            || node_keys.is_empty()
+            || own_key.is_some_and(|key| node_keys.contains(&key)),
+        "{} is missing, or is not the key of the nodes' cluster.recovery_public_key; copy the right one \
+         there, or add --replace-recovery-key if it is lost or leaked",
+        directory.join(layout::RECOVERY_KEY_FILE).display()
+    );
     let is_local = configs.iter().flat_map(|config| &config.node).all(|node| {
         (node.listen_address.parse::<SocketAddr>()).is_ok_and(|address| address.ip().is_loopback())
     });
@@ -58,7 +76,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     if is_local {
         location.create_directory(directory)?;
     }
-    install_recovery_key(directory)?;
+    install_recovery_key(directory, replace_recovery_key)?;
     for node_directory in &node_directories {
         if let Some(credentials) = &credentials {
             let path = node_directory.join(layout::REPORT_LOG_CREDENTIALS_FILE);

@@ -106,7 +106,7 @@ pub fn create_cluster(directory: &Path, options: &ClusterOptions) -> Result<Clus
             initialize_data_directory(&data_directory, plan.id, &genesis)?;
             plan.add_urls(&mut cluster);
         }
-        super::recovery_key::install_recovery_key(directory)?;
+        super::recovery_key::install_recovery_key(directory, false)?;
         let node_directory = layout::get_node_directory(directory, plans[0].id);
         let signing_key_path = node_directory.join(layout::SIGNING_KEY_FILE);
         cluster.verification_key = Some(read_verification_key(&signing_key_path)?);

@@ -26,11 +26,10 @@ pub fn read_recovery_key(directory: &Path) -> Result<Option<RecoveryKey>> {
     Ok(Some(file.secret_key))
 }
 
-/// Creates the key unless it exists, and gives each node its public key. Returns whether the
-/// configuration of any node has changed.
-pub fn install_recovery_key(directory: &Path) -> Result<bool> {
+/// Creates the key if it is missing or `should_replace`, and gives each node its public key.
+pub fn install_recovery_key(directory: &Path, should_replace: bool) -> Result<()> {
     let node_directories = layout::find_node_directories(directory)?;
-    let secret_key = match read_recovery_key(directory)? {
+    let secret_key = match read_recovery_key(directory)?.filter(|_| !should_replace) {
         Some(key) => key,
         None => {
             let file = RecoveryKeyFile {
@@ -41,10 +40,9 @@ pub fn install_recovery_key(directory: &Path) -> Result<bool> {
         }
     };
     let public_key = hex::encode(secret_key.derive_public_key().0);
-    let mut has_changed = false;
     for node_directory in node_directories {
         let value = public_key.as_str().into();
-        has_changed |= set_config_value(&node_directory, "cluster.recovery_public_key", value)?;
+        set_config_value(&node_directory, "cluster.recovery_public_key", value)?;
     }
-    Ok(has_changed)
+    Ok(())
 }

@@ -124,6 +124,23 @@ async fn check_close(cluster: &TestCluster, store: &dyn Store, set_reachable: im
 }
 
 #[tokio::test]
+async fn recovery_key_is_replaced_only_on_request() {
+    let directory = TestDirectory::new();
+    directory.initialize_cluster("--relays 0").await;
+    let former_config = directory.read_file("node-1/config.toml");
+    std::fs::remove_file(directory.get_path("recovery-key.json")).unwrap();
+    (directory.assert_failure("report-log set", "--replace-recovery-key")).await;
+    assert_eq!(directory.read_file("node-1/config.toml"), former_config);
+    directory
+        .run_command("report-log set --replace-recovery-key")
+        .await;
+    let config = directory.read_file("node-1/config.toml");
+    assert_ne!(config, former_config);
+    directory.run_command("report-log set").await;
+    assert_eq!(directory.read_file("node-1/config.toml"), config);
+}
+
+#[tokio::test]
 async fn close_leaves_no_share_ciphertext_or_key_in_a_directory() {
     let (cluster, store, set_reachable) = start_with_directory(SHORT_EPOCHS).await;
     check_close(&cluster, &*store, set_reachable).await;

@@ -153,6 +153,9 @@ define_codes! {
     SigningKeysDiffer = "signing_keys_differ", Warning Condition,
         "Copy the current signing-key.toml to every node. Until then relays alternate between the \
          collectors' configurations, and clients refuse those without their key.";
+    RecoveryKeysDiffer = "recovery_keys_differ", Warning Condition,
+        "Copy each node's current config.toml to its machine, and restart the nodes that still have \
+         the former key. Start or remove those that are down.";
     RelaySilent = "relay_silent", Warning Condition,
         "Have the relay operator start or remove the relay. If it runs, its /healthz and its log \
          say why no collector accepts it.";

@@ -19,6 +19,7 @@ use super::cleaner::{Cleaner, Deletion};
 use super::lane::Lane;
 use super::loader::{FactLoader, LoggedFacts};
 use super::objects::{self, Snapshot};
+use super::recipients::{OtherKeys, collect_other_keys, find_key_cause};
 use super::result_uploader::ResultUploader;
 use crate::context::Context;
 use crate::ids::RaftGroupId;
@@ -69,6 +70,7 @@ pub(crate) struct FactLogger {
     /// The epochs whose result files a majority has, with their digests.
     due_closes: Vec<(Epoch, Vec<Option<Digest>>)>,
     logged_results: BTreeSet<ResultId>,
+    other_keys: OtherKeys,
     uploader: ResultUploader,
     cleaner: Cleaner,
 }
@@ -128,6 +130,7 @@ impl FactLogger {
         let now_ms = context.now_ms();
         self.is_replay_requested = self.is_replay_proposed;
         self.halt = self.find_halt(context, &metadata);
+        self.other_keys = collect_other_keys(context, peers, &metadata, self.get_snapshot());
         if let Some(change) = self.plan_change(context, &metadata) {
             return propose_change(replica, change);
         }
@@ -251,6 +254,10 @@ impl FactLogger {
                 Cause::new(CauseCode::FactsNotLogged, message)
             }
         })
+    }
+
+    pub fn find_key_cause(&self) -> Option<Cause> {
+        find_key_cause(&self.other_keys)
     }
 
     pub fn handle_node_response(&mut self, context: &mut Context, id: u64, response: Response) {
@@ -422,10 +429,12 @@ impl FactLogger {
         context: &mut Context,
         metadata: &Metadata,
     ) -> Option<(Operation, StoreRequest)> {
-        let recipient = context.config.recovery_public_key?;
-        let snapshot =
-            (self.get_snapshot()).filter(|own| own.recovery_public_key == Some(recipient));
-        metadata.iterate_keys().find_map(|(epoch, epoch_key)| {
+        let own_key = context.config.recovery_public_key?;
+        let recipients = self.other_keys.values().copied().chain([own_key]);
+        let mut keys = recipients
+            .flat_map(|recipient| metadata.iterate_keys().map(move |key| (recipient, key)));
+        keys.find_map(|(recipient, (epoch, epoch_key))| {
+            let snapshot = (self.get_snapshot()).filter(|own| own.has_recipient(Some(recipient)));
             let fingerprint = compute_fingerprint(epoch_key);
             if snapshot.and_then(|own| own.metadata.get_key(epoch)) == Some(&fingerprint) {
                 return None;
@@ -470,6 +479,7 @@ impl FactLogger {
             let mut results = self.logged_results.symmetric_difference(&own.results);
             (own.sequence, own.recovery_public_key)
                 == (self.get_merged_sequence(metadata), recovery_public_key)
+                && own.other_keys == self.other_keys
                 && results
                     .all(|result| metadata.is_live(RaftGroupId::Shard(result.epoch, result.shard)))
                 && metadata.is_covered_by(&own.metadata)
@@ -493,6 +503,7 @@ impl FactLogger {
             recovery_public_key,
             metadata: Arc::new(next.create_snapshot()),
             results: self.logged_results.clone(),
+            other_keys: self.other_keys.clone(),
         };
         let (key, content) = (
             objects::format_snapshot_key(snapshot.sequence),

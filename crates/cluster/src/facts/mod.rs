@@ -9,6 +9,7 @@ mod loader;
 mod logger;
 pub(crate) mod objects;
 mod owner_check;
+mod recipients;
 mod result_uploader;
 
 pub(crate) use loader::{FactLoader, LoggedFacts};

@@ -1,10 +1,10 @@
 //! The keys and the formats of the objects. Each content starts with its version and a checksum.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 
-use asterism_cluster_api::RecoveryKey;
+use asterism_cluster_api::{NodeId, RecoveryKey};
 use asterism_envelope::{EnvelopeKey, EnvelopeSize};
 use asterism_protocol::Epoch;
 use asterism_report_log::format_epoch_prefix;
@@ -24,12 +24,15 @@ const OBJECT_VERSION: u8 = 1;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Snapshot {
     pub sequence: u64,
-    /// Each key that `metadata` names is logged, wrapped to this one.
+    /// Each key that `metadata` names is logged, wrapped to this one and to each of `other_keys`.
     pub recovery_public_key: Option<EnvelopeKey>,
     /// See [`Metadata::create_snapshot`].
     pub metadata: Arc<Metadata>,
     /// The result files of which the log has every part.
     pub results: BTreeSet<ResultId>,
+    /// The recovery keys of the members that have another one.
+    #[serde(default, with = "asterism_storage::since_v6")]
+    pub other_keys: BTreeMap<NodeId, EnvelopeKey>,
 }
 
 pub(super) fn format_snapshot_key(sequence: u64) -> String {
@@ -80,7 +83,12 @@ impl Snapshot {
         recovery_public_key: Option<EnvelopeKey>,
     ) -> bool {
         Some(self.metadata.facts.cluster_id) != cluster_id
-            && self.recovery_public_key != recovery_public_key
+            && !self.has_recipient(recovery_public_key)
+    }
+
+    /// Returns whether the keys of this snapshot are wrapped to `key`.
+    pub fn has_recipient(&self, key: Option<EnvelopeKey>) -> bool {
+        self.recovery_public_key == key || self.other_keys.values().any(|&other| Some(other) == key)
     }
 
     pub fn encode(&self) -> Bytes {

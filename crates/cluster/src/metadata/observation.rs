@@ -71,6 +71,8 @@ pub(crate) struct HealthReport {
     /// `None` from an earlier release.
     #[serde(default, with = "asterism_storage::since_v4")]
     pub scrub: Option<ScrubStatus>,
+    #[serde(default, with = "asterism_storage::since_v6")]
+    pub recovery_public_key: Option<asterism_envelope::EnvelopeKey>,
 }
 
 /// A leader's description of its group.

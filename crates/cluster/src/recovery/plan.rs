@@ -429,7 +429,7 @@ impl Surveys {
         let mut combined = Metadata::combine_histories(own, (sequence, &logged.metadata), keys);
         let unix_ms = self.0.values().map(|node| node.unix_ms).fold(0, u64::max);
         let has_recovery_key = (scope.recovery_key.as_ref())
-            .is_some_and(|key| Some(key.derive_public_key()) == logged.recovery_public_key);
+            .is_some_and(|key| logged.has_recipient(Some(key.derive_public_key())));
         loop {
             match combined.check_merge(&logged.metadata, unix_ms) {
                 Ok(()) => return Ok(combined),

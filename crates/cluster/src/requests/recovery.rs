@@ -142,9 +142,7 @@ impl RecoveryCoordinator {
                 context.call_store(request, StoreContinuation::Recovery { run_id });
             }
             Ok(None) => match &loader.facts.snapshot {
-                Some(logged)
-                    if logged.recovery_public_key != context.config.recovery_public_key =>
-                {
+                Some(logged) if !logged.has_recipient(context.config.recovery_public_key) => {
                     run.reject_command("the report log has another key than cluster.recovery_public_key, so it belongs to another cluster");
                 }
                 _ => {

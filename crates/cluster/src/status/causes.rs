@@ -32,6 +32,7 @@ impl Inspector<'_> {
             .into_iter()
             .chain(self.randomness.list_causes(self.context, self.sync))
             .chain(self.facts.find_cause())
+            .chain(self.facts.find_key_cause())
             .chain(services.values().flatten().cloned())
             .map(|cause| cause.with_nodes([self.node_id()]));
         HealthReport {
@@ -49,6 +50,7 @@ impl Inspector<'_> {
                 .collect(),
             has_collector: services.contains_key(COLLECTOR_SERVICE),
             key_prefixes: self.health.get_key_prefixes(self.now_ms()),
+            recovery_public_key: self.context.config.recovery_public_key,
             is_starting: !self.sync.is_ready(),
             is_stop_announced: Some(self.health.is_stop_announced(self.now_ms())),
             scrub: Some(self.scrubber.requests.get_status()),

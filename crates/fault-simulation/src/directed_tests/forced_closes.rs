@@ -17,12 +17,18 @@ fn start_without_results() -> Simulation {
     let mut simulation = start_without_readers(create_outage_scenario(30));
     simulation.run_for(45_000);
     simulation.store.outage = Some(StoreOutage::Refused);
+    for (id, host) in &simulation.hosts {
+        simulation.faults.damaged_nodes.push(*id);
+        for path in host
+            .disk
+            .list_files(Path::new("results/0"))
+            .unwrap_or_default()
+        {
+            host.disk.remove_file(&path).unwrap();
+        }
+    }
     for id in Vec::from_iter(simulation.hosts.keys().copied()) {
         simulation.inject_crash(id, 100);
-        let disk = &simulation.hosts[&id].disk;
-        for path in disk.list_files(Path::new("results/0")).unwrap_or_default() {
-            disk.remove_file(&path).unwrap();
-        }
         simulation.run_for(3000);
     }
     simulation

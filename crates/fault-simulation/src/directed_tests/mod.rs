@@ -22,6 +22,7 @@ mod public_keys;
 mod rebuilds;
 mod receipts;
 mod recovery;
+mod recovery_keys;
 mod relay_rollbacks;
 mod relay_zones;
 mod report_log;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use asterism_cluster::{
     Action, Event, Job, JobQueue, Node, NodeOptions, TICK_INTERVAL_MS, Timestamp, execute_job,
 };
-use asterism_cluster_api::{ClusterConfig, ClusterView, Member, NodeHealth, NodeId};
+use asterism_cluster_api::{ClusterConfig, ClusterView, Member, NodeHealth, NodeId, RecoveryKey};
 use asterism_protocol::Epoch;
 use asterism_storage::{Disk, MemoryDisk};
 use rand::seq::IteratorRandom;
@@ -28,6 +28,8 @@ pub(crate) struct Host {
     pub memory_budget_mib: Option<usize>,
     pub expects_relays: bool,
     pub has_report_log: bool,
+    /// Replaces the scenario's key from the next start on.
+    pub recovery_key: Option<RecoveryKey>,
     pub paused_until_ms: u64,
     /// The upper bound on the duration of a job.
     pub job_duration_ms: u64,
@@ -68,6 +70,7 @@ impl Host {
             memory_budget_mib: None,
             expects_relays: false,
             has_report_log: true,
+            recovery_key: None,
             paused_until_ms: 0,
             job_duration_ms: Self::JOB_DURATION_MS,
             get_job_delay_ms: |_| 0,
@@ -142,7 +145,13 @@ impl Simulation {
                 disk_reserve_mib: 8,
                 rebuild_delay_s: 8,
                 expect_relays: host.expects_relays,
-                recovery_public_key: Some(self.scenario.recovery_key.derive_public_key()),
+                recovery_public_key: Some(
+                    (host
+                        .recovery_key
+                        .as_ref()
+                        .unwrap_or(&self.scenario.recovery_key))
+                    .derive_public_key(),
+                ),
                 ..ClusterConfig::default()
             },
             tuning: self.scenario.tuning.clone(),
