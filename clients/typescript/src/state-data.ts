@@ -25,6 +25,8 @@ export interface StateData {
   sessionBudgets?: Partial<Record<string, SessionBudget>>;
   /** The drops of each update, by a random ID, until `onDrop` has received them. */
   unreportedDrops?: Record<string, DroppedMeasurement[]>;
+  /** The latest entries that were removed because their `record` had rejected. */
+  retractedIds?: string[];
   /** Set from the write that replaces a lost state until `onError` has received `state_lost`. */
   hasUnreportedLoss?: boolean;
 }

@@ -91,6 +91,7 @@ export class State {
     delete this.data.metricLists;
     delete this.data.sessionBudgets;
     delete this.data.unreportedDrops;
+    delete this.data.retractedIds;
     for (const epochs of Object.values(this.data.epochsByNumbering)) {
       epochs?.splice(0, epochs.length - 1);
       delete epochs?.[0].secrets;

@@ -5,6 +5,7 @@ import type { Config } from "./config.js";
 import { ClientError, convertError } from "./errors.js";
 import type { Recording } from "./recording.js";
 import { RedundantEntries } from "./redundancy.js";
+import { RejectedEntries } from "./rejected-entries.js";
 import { replaceDamagedState, StateCodec } from "./state-codec.js";
 import type { Entry, StateData } from "./state-data.js";
 import { State, type OptOut } from "./state.js";
@@ -40,6 +41,7 @@ export class StoredState {
   private readonly retractedCalls = new Set<Call>();
   /** No other update has started since, so a call that joins it keeps its order with an opt-out. */
   private openTransaction?: { calls: Calls; result: Promise<boolean> };
+  private readonly rejected = new RejectedEntries();
   private readonly redundant = new RedundantEntries();
   private readonly codec: StateCodec;
   /** The result of the latest update. It only decides whether a single value is redundant. */
@@ -98,7 +100,11 @@ export class StoredState {
     } catch (error) {
       calls.isOpen = false;
       const applied = calls.list.filter((call) => call.entryIds.length + call.updates.length > 0);
-      for (const call of applied) this.retractedCalls.add(call);
+      for (const call of calls.list) this.rejected.releaseEntries(call);
+      for (const call of applied) {
+        this.retractedCalls.add(call);
+        this.rejected.addEntries(call.entryIds, call.nowMs);
+      }
       if (applied.length > 0) await this.updateState(() => undefined).catch(() => undefined);
       throw error;
     }
@@ -107,12 +113,14 @@ export class StoredState {
   /** A store may run a transaction several times. After an error, the call has no effect. */
   private applyCall(state: State, call: Call): void {
     Object.assign(call, { entryIds: [], updates: [], error: undefined });
+    this.rejected.releaseEntries(call);
     if (!state.isEnabled()) return;
     try {
       for (const recording of call.recordings) {
         const { metric, values } = recording;
         if (!metric.aggregate) {
-          call.entryIds.push(state.pushMeasurement(metric, values, call.nowMs));
+          if (!this.rejected.claimEntry(call, { metricId: metric.id, values }, call.nowMs))
+            call.entryIds.push(state.pushMeasurement(metric, values, call.nowMs));
           continue;
         }
         const update = state.totals.updateTotal(recording, call.nowMs);
@@ -120,6 +128,7 @@ export class StoredState {
       }
     } catch (error) {
       retractCall(state, call);
+      this.rejected.releaseEntries(call);
       call.error = convertError("store", "cannot update the client's state", error);
     }
   }
@@ -206,7 +215,10 @@ export class StoredState {
 
   private createState(data: StateData): State {
     const state = new State(data, this.config);
-    for (const call of [...this.retractedCalls].reverse()) retractCall(state, call);
+    for (const call of [...this.retractedCalls].reverse()) {
+      this.rejected.observeRetraction(data, call.entryIds);
+      retractCall(state, call);
+    }
     if (this.unsaved) state.applyOptOut((this.unsaved.optOut ??= state.createOptOut()));
     return state;
   }

@@ -113,6 +113,32 @@ test("one profile in Chromium", async (context) => {
     assert.equal(await deliverValue(second), 4);
   });
 
+  await context.test("a rollback under an open page shows without the marker", async () => {
+    const tab = await (await createProfile())();
+    await countPending(tab);
+    await tab.evaluate(`(async () => {
+      const opening = indexedDB.open("asterism");
+      await new Promise((resolve) => (opening.onsuccess = resolve));
+      globalThis.database = opening.result;
+      const objectStore = database.transaction("client").objectStore("client");
+      globalThis.snapshot = [objectStore.getAllKeys(), objectStore.getAll()];
+      await new Promise((resolve) => (objectStore.transaction.oncomplete = resolve));
+    })()`);
+    assert.equal(await deliverValue(tab), 1);
+    await tab.evaluate(`(async () => {
+      await caches.delete("asterism-store:asterism");
+      const objectStore = database.transaction("client", "readwrite").objectStore("client");
+      snapshot[0].result.forEach((key, index) => objectStore.put(snapshot[1].result[index], key));
+      await new Promise((resolve) => (objectStore.transaction.oncomplete = resolve));
+    })()`);
+    const outcome = await tab.evaluate(async () => {
+      const client = await clientPromise;
+      await client.record("language", ["web", "es-MX"]);
+      return [errorCodes, (await client.processPending()).acknowledgedCount];
+    });
+    assert.deepEqual(outcome, [["state_lost"], 0]);
+  });
+
   await context.test("only the first record waits for a Cache API that hangs", async () => {
     const tab = await (await createProfile())();
     const outcome = await tab.evaluate(`clientPromise.then(async (client) => {

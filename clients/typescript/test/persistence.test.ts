@@ -55,6 +55,32 @@ test("a rejected record is not sent if its retraction fails too", async () => {
   assert.deepEqual(mock.listEpochs(), [100]);
 });
 
+test("a rejected record that another process has sent stands in for its retry", async () => {
+  // With a second write, the retraction takes effect although it fails.
+  for (const [writeCount, reportStatuses] of [
+    [1, []],
+    [1, [0]],
+    [2, []],
+  ] as [number, number[]][]) {
+    const mock = Object.assign(new Mock(), { reportStatuses });
+    const [client, other] = [await mock.openClient(), await mock.openClient()];
+    const updateState = mock.updateState.bind(mock);
+    mock.remainingWriteCount = writeCount;
+    mock.updateState = (transform) =>
+      updateState(transform).then(() => Promise.reject(new Error("fsync failed")));
+    await assert.rejects(client.record("m0", ["es"]), { code: "store" });
+    Object.assign(mock, { updateState, remainingWriteCount: Infinity });
+    await other.processPending();
+    for (const [value, expectedCount] of [
+      ["es", 1],
+      ["es", 2],
+    ] as const) {
+      await mock.deliverValue(value, client);
+      assert.equal(mock.reports.length, expectedCount, `writeCount=${writeCount}`);
+    }
+  }
+});
+
 test("a store's exception without a message is named", async () => {
   const [mock, cause] = [new Mock(), new DOMException("", "QuotaExceededError")];
   mock.updateState = () => Promise.reject(cause);

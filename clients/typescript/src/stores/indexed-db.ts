@@ -1,3 +1,4 @@
+import { drawInteger } from "../random.js";
 import { readMarker, writeMarker, type Marker } from "./generation-marker.js";
 import type { StateStore } from "./store.js";
 
@@ -8,6 +9,8 @@ const STATE_KEY = "state";
 const NEW_STORE_KEY = "new";
 /** Increases with each change of the state. Releases up to 0.3.0 leave it unchanged. */
 const GENERATION_KEY = "generation";
+/** A random number that tells a rollback of this database from a new one. It comes with the first change. */
+const ID_KEY = "id";
 /** The time of the first failure to read the state since its latest update. */
 const UNREADABLE_SINCE_KEY = "unreadable-since";
 /** Turns a state that is older than the marker into damaged text, of which only an opt-out is kept. */
@@ -23,6 +26,8 @@ export class IndexedDbStore implements StateStore {
   private readonly markerName: string;
   /** The marker as this instance has last read or written it. */
   private marker?: Promise<Marker>;
+  /** What this instance has last found in the database. It shows a rollback without the Cache API. */
+  private latest?: { id: number; generation: number };
 
   /** @param databaseName Use one name for each cluster to which the origin reports. */
   constructor(private readonly databaseName = "asterism") {
@@ -49,6 +54,7 @@ export class IndexedDbStore implements StateStore {
       throw error;
     });
     const { generation: markedGeneration, isUnconfirmed } = await this.marker;
+    const { latest } = this;
     const opening = indexedDB.open(this.databaseName, DATABASE_VERSION);
     let creation: IDBTransaction | null | undefined;
     opening.onupgradeneeded = (event: IDBVersionChangeEvent & { dataLoss?: string }) => {
@@ -71,7 +77,7 @@ export class IndexedDbStore implements StateStore {
         { durability: "strict" },
       );
       const objectStore = transaction.objectStore(OBJECT_STORE_NAME);
-      const [generation = 0, unreadableSinceMs] = await readMetadata(objectStore);
+      const [generation = 0, unreadableSinceMs, storedId] = await readMetadata(objectStore);
       let stored: unknown;
       try {
         stored = await waitForRequest<unknown>(objectStore.get(STATE_KEY));
@@ -87,26 +93,32 @@ export class IndexedDbStore implements StateStore {
       }
       const isNew =
         stored === undefined && (await waitForRequest(objectStore.count(NEW_STORE_KEY))) > 0;
+      const seenGeneration =
+        latest && !isNew && (storedId ?? latest.id) === latest.id ? latest.generation : 0;
       const isLost =
-        markedGeneration !== undefined &&
-        (isNew || (!isUnconfirmed && generation < markedGeneration));
+        generation < seenGeneration ||
+        (markedGeneration !== undefined &&
+          (isNew || (!isUnconfirmed && generation < markedGeneration)));
       if ((isNew || isLost) && !hasReloadedMarker) {
         this.marker = undefined;
         return await this.runTransaction(transform, { hasReloadedMarker: true });
       }
       const text = typeof stored === "string" ? stored : "";
       const previous = isLost ? text && OUTDATED_PREFIX + text : isNew ? undefined : text;
+      if (!isLost) this.observeGeneration(storedId, generation);
       if (!transform) return previous;
       const state = transform(previous);
-      let nextGeneration = generation;
+      let [nextGeneration, id] = [generation, storedId];
       if (state !== previous) {
-        nextGeneration = Math.max(generation, markedGeneration ?? 0) + 1;
+        nextGeneration = Math.max(generation, seenGeneration, markedGeneration ?? 0) + 1;
+        if (id === undefined) objectStore.put((id = drawInteger(2 ** 31)), ID_KEY);
         objectStore.put(state, STATE_KEY);
         objectStore.put(nextGeneration, GENERATION_KEY);
       }
       if (isNew) objectStore.delete(NEW_STORE_KEY);
       if (unreadableSinceMs !== undefined) objectStore.delete(UNREADABLE_SINCE_KEY);
       await waitForCommit(transaction);
+      this.observeGeneration(id, nextGeneration);
       if (nextGeneration > (markedGeneration ?? -1)) {
         this.marker = Promise.resolve({ generation: nextGeneration });
         await writeMarker(this.markerName, nextGeneration);
@@ -116,13 +128,18 @@ export class IndexedDbStore implements StateStore {
       database.close();
     }
   }
+
+  private observeGeneration(id: number | undefined, generation: number): void {
+    if (id !== undefined && (id !== this.latest?.id || generation > this.latest.generation))
+      this.latest = { id, generation };
+  }
 }
 
-/** Returns the records `GENERATION_KEY` and `UNREADABLE_SINCE_KEY`. */
+/** Returns the records `GENERATION_KEY`, `UNREADABLE_SINCE_KEY` and `ID_KEY`. */
 function readMetadata(objectStore: IDBObjectStore): Promise<(number | undefined)[]> {
   const readNumber = (key: string) =>
     waitForRequest(objectStore.get(key) as IDBRequest<number | undefined>);
-  return Promise.all([GENERATION_KEY, UNREADABLE_SINCE_KEY].map(readNumber));
+  return Promise.all([GENERATION_KEY, UNREADABLE_SINCE_KEY, ID_KEY].map(readNumber));
 }
 
 /** Chromium stores a large record in a blob file. `NotReadableError` means that the file is missing. */
