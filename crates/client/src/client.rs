@@ -20,8 +20,9 @@ use crate::{
     Transport, create_generator, run_blocking,
 };
 
-/// Continuous recording extends the pause after a start, and a [`Clock`] that stands still never ends it.
-const MAX_START_DELAY_COUNT: usize = 4;
+/// Continuous recording extends the pause after a start to 6 s, and a [`Clock`] that stands still
+/// never ends it.
+const MAX_START_DELAY: Duration = Duration::from_secs(8);
 
 /// Records measurements and delivers each as one report, with one share per tag and epoch.
 pub struct Client {
@@ -268,13 +269,15 @@ impl Client {
     /// With mixing relays, the first call may wait a few seconds for further measurements.
     pub async fn process_pending(&self) -> Progress {
         let mut progress = self.run_pass(false).await;
-        for _ in 0..MAX_START_DELAY_COUNT {
+        let mut total_delay = Duration::ZERO;
+        while total_delay < MAX_START_DELAY {
             // Every start reports a lost state until a session has pinned an epoch.
             let has_failed = !matches!(progress.last_error, None | Some(ClientError::StateLost));
             if has_failed || !self.stored.lock().core.is_starting() {
                 break;
             }
             sleep(progress.next_delay).await;
+            total_delay += progress.next_delay.max(Duration::from_millis(1));
             let earlier_error = progress.last_error;
             progress = self.run_pass(false).await;
             progress.last_error = progress.last_error.or(earlier_error);

@@ -85,6 +85,8 @@ impl ClusterSettings {
 /// The initial state of a cluster. `init` writes the same value to every node's data directory.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Genesis {
+    /// See [`ClusterConfig::id`].
+    pub id: Option<String>,
     /// The cluster's settings.
     pub settings: ClusterSettings,
     /// The initial nodes.
@@ -99,6 +101,9 @@ pub struct Genesis {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ClusterConfig {
+    /// A random text of `init`, which the data directory has too. A node refuses that of another cluster.
+    /// A cluster of an earlier release has none.
+    pub id: Option<String>,
     /// Nodes to contact when the data directory is empty, as `[node_id, "host:port"]` pairs.
     pub seed_peers: Vec<(NodeId, String)>,
     /// Memory for the dedup indexes and sealed stores of all replicas on this node.
@@ -120,6 +125,7 @@ pub struct ClusterConfig {
 impl Default for ClusterConfig {
     fn default() -> Self {
         Self {
+            id: None,
             seed_peers: Vec::new(),
             memory_budget_mib: 2048,
             disk_reserve_mib: 1024,

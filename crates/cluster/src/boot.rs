@@ -64,6 +64,17 @@ pub enum NodeError {
         /// The node in the configuration.
         expected: NodeId,
     },
+    /// The data directory is from another run of `init`.
+    #[error(
+        "the data directory belongs to the cluster with the ID {actual}, but cluster.id is {expected}; \
+         give the node its own data directory, or an empty one if the cluster is running"
+    )]
+    WrongCluster {
+        /// The ID in the data directory.
+        actual: String,
+        /// The ID in the configuration.
+        expected: String,
+    },
     /// The data directory is unusable.
     #[error(transparent)]
     Storage(#[from] StorageError),
@@ -89,7 +100,7 @@ pub fn initialize_disk(
     if !disk.list_files(root).with_path(root)?.is_empty() {
         return Err(NodeError::DirectoryNotEmpty);
     }
-    let mut state = NodeState::new(node_id, DiskId::INITIAL);
+    let mut state = NodeState::new(genesis.id.clone(), node_id, DiskId::INITIAL);
     state.addresses = metadata.get_addresses();
     state.cluster_version = metadata.cluster_version;
     if metadata.placement.contains(node_id) {
@@ -343,6 +354,13 @@ fn read_state(
 ) -> Result<NodeState, NodeError> {
     let node_id = context.node_id;
     match NodeState::read_file(disk) {
+        Ok(Some(state)) if state.cluster_id != context.config.id => {
+            let format_id = |id: Option<String>| id.unwrap_or_else(|| "none".into());
+            Err(NodeError::WrongCluster {
+                actual: format_id(state.cluster_id),
+                expected: format_id(context.config.id.clone()),
+            })
+        }
         Ok(Some(state)) if state.node_id == node_id => Ok(state),
         Ok(Some(state)) => Err(NodeError::WrongNode {
             actual: state.node_id,
@@ -354,6 +372,7 @@ fn read_state(
                 "the data directory is new, or its node state is damaged; joining with new replicas"
             );
             Ok(NodeState::new(
+                context.config.id.clone(),
                 node_id,
                 DiskId::new_random(&mut context.rng),
             ))
@@ -411,7 +430,7 @@ mod tests {
     fn create_disk_without_marker() -> (MemoryDisk, u64) {
         let (disk, group) = (MemoryDisk::new(0), RaftGroupId::Metadata);
         let (id, initial_voters) = (ReplicaId::new_initial(NODE_ID), Vec::new());
-        let mut state = NodeState::new(NODE_ID, DiskId::INITIAL);
+        let mut state = NodeState::new(None, NODE_ID, DiskId::INITIAL);
         (state.replicas).insert(group, ReplicaRecord { id, initial_voters });
         update_origin(&disk, &mut state.rollback.origin, &[]);
         state.write_file(&disk).unwrap();

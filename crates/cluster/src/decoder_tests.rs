@@ -239,6 +239,7 @@ fn create_disk(node_id: NodeId) -> MemoryDisk {
         is_storage: true,
     };
     let genesis = Genesis {
+        id: None,
         annotations: Default::default(),
         settings: ClusterSettings {
             schedule: SCHEDULE,

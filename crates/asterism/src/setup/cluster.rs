@@ -63,7 +63,9 @@ pub fn create_cluster(directory: &Path, options: &ClusterOptions) -> Result<Clus
                 )?
             }
         };
+        let cluster_id = hex::encode(rand::random::<[u8; 8]>());
         let genesis = Genesis {
+            id: Some(cluster_id.clone()),
             settings: ClusterSettings {
                 schedule: service.epochs,
                 minimum_threshold: options.minimum_threshold,
@@ -89,7 +91,10 @@ pub fn create_cluster(directory: &Path, options: &ClusterOptions) -> Result<Clus
         };
         let is_loopback = plans[0].endpoint.is_loopback();
         let expects_relays = !is_loopback && !options.relay_hosts.is_empty();
-        let mut assignments = vec![format!("cluster.expect_relays={expects_relays}")];
+        let mut assignments = vec![
+            format!("cluster.id=\"{cluster_id}\""),
+            format!("cluster.expect_relays={expects_relays}"),
+        ];
         assignments.extend_from_slice(&options.assignments);
         let template = NodeTemplate::generate(
             &cluster,

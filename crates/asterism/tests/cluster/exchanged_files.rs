@@ -5,6 +5,20 @@ use serde_json::{Value, json};
 use crate::harness::{TestCluster, TestDirectory};
 
 #[tokio::test]
+async fn node_refuses_the_data_directory_of_another_cluster() {
+    let [own, other] = [(); 2].map(|()| TestDirectory::new());
+    for directory in [&own, &other] {
+        directory.initialize_cluster("--relays 0").await;
+    }
+    std::fs::remove_dir_all(own.get_path("node-3/data")).unwrap();
+    std::fs::rename(other.get_path("node-3/data"), own.get_path("node-3/data")).unwrap();
+    let read_state = || std::fs::read(own.get_path("node-3/data/node-state")).unwrap();
+    let expected = read_state();
+    (own.assert_failure("serve --config node-3/config.toml", "but cluster.id is")).await;
+    assert_eq!(read_state(), expected);
+}
+
+#[tokio::test]
 async fn invalid_file_changes_nothing_and_a_byte_order_mark_is_accepted() {
     let directory = TestDirectory::new();
     directory.initialize_cluster("--tls --nodes 1").await;

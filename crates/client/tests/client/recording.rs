@@ -321,3 +321,21 @@ async fn failed_save_is_reported_and_repeated_without_a_pass() {
         assert!(store.write_sizes.lock().len() >= 2);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn first_pass_reaches_its_session_whatever_the_interval_of_the_calls() {
+    for interval_ms in [200, 1010, 1300, 1900] {
+        let client = MockRelays::new().open_client(create_relay_config(), &MemoryStore::default());
+        let record_forever = async {
+            loop {
+                client.record("m0", &["a", "b"]).unwrap();
+                sleep(std::time::Duration::from_millis(interval_ms)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = record_forever => {}
+            progress = client.process_pending() => assert_ne!(progress.acknowledged_count, 0, "{interval_ms}"),
+        }
+    }
+}

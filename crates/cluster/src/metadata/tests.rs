@@ -23,6 +23,7 @@ pub(super) fn create_metadata(
         grace_period_s: 10,
     };
     Metadata::from_genesis(&Genesis {
+        id: None,
         annotations: Default::default(),
         settings: ClusterSettings {
             schedule,
@@ -155,6 +156,7 @@ fn groups_survive_any_zone_or_the_verdict_says_otherwise() {
             ..create_member(id)
         });
         let genesis = Genesis {
+            id: None,
             annotations: Default::default(),
             settings: create_metadata(5, factor).unwrap().settings,
             members: members.collect(),

@@ -59,6 +59,9 @@ pub(crate) struct NodeState {
     /// node has confirmed. `None` until the node first reads the metadata.
     #[serde(default, with = "asterism_storage::since_v5")]
     pub erased_epochs: Option<Tombstone>,
+    /// See [`asterism_cluster_api::ClusterConfig::id`].
+    #[serde(default, with = "asterism_storage::since_v6")]
+    pub cluster_id: Option<String>,
     /// The recent result files that replicas wrote from logs that are not known to be lost. It follows
     /// the other fields from file version 5.
     #[serde(skip)]
@@ -121,7 +124,7 @@ pub(crate) struct ClockRecord {
 }
 
 impl NodeState {
-    pub fn new(node_id: NodeId, disk_id: DiskId) -> Self {
+    pub fn new(cluster_id: Option<String>, node_id: NodeId, disk_id: DiskId) -> Self {
         Self {
             node_id,
             disk_id,
@@ -136,6 +139,7 @@ impl NodeState {
             generation_ids: GenerationIds::new(),
             known_gaps: BTreeMap::new(),
             erased_epochs: None,
+            cluster_id,
             computed_results: BTreeSet::new(),
         }
     }

@@ -19,6 +19,7 @@ const SCHEDULE: EpochSchedule = EpochSchedule {
 
 fn initialize_node(disk: Arc<dyn Disk>, metrics: Vec<Metric>) {
     let genesis = Genesis {
+        id: None,
         annotations: Default::default(),
         settings: ClusterSettings {
             schedule: SCHEDULE,

@@ -85,6 +85,7 @@ impl Simulation {
         let workload = Workload::new(&scenario.named_schedules);
         let storage_count = scenario.storage_node_count;
         let genesis = Genesis {
+            id: None,
             annotations: Default::default(),
             settings: ClusterSettings {
                 schedule: scenario.schedule,
