@@ -112,3 +112,6 @@ pub enum AdminError {
     #[error(transparent)]
     Unavailable(#[from] Unavailable),
 }
+
+/// Starts the rejection of a recovery by a node that cannot read the report log. Another node may.
+pub const UNREAD_LOG_REJECTION: &str = "a recovery must read the report log";

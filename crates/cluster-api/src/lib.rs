@@ -22,7 +22,7 @@ mod zones;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use admin::{AdminCommand, AdminError, NodeCommand};
+pub use admin::{AdminCommand, AdminError, NodeCommand, UNREAD_LOG_REJECTION};
 pub use asterism_envelope::{
     RelayDirective, RelayReport, RelayRole, RelaySync, SpoolReport, VerificationKey,
 };

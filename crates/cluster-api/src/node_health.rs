@@ -38,6 +38,9 @@ pub enum NodeFault {
     /// Operations on this node's disk keep failing.
     #[error("the node's disk is failing")]
     DiskFailing,
+    /// The node's requests to the report log's store fail while those of a peer succeed.
+    #[error("the node cannot use the report log's store, although other nodes can")]
+    ReportLogUnreachable,
     /// The thread that replicates reports and answers reads hangs.
     #[error("the node's consensus thread makes no progress")]
     Unresponsive,

@@ -28,6 +28,9 @@ const MAX_BACKOFF_MS: u64 = 1000;
 /// See [`StoreContinuation::get_retry_duration_ms`].
 const BOUNDED_RETRY_DURATION_MS: u64 = 5000;
 
+/// An object is unreadable once its read has failed for this long while the probe succeeds.
+const UNREADABLE_DELAY_MS: u64 = 10_000;
+
 /// What the driver answers to a [`StoreCall`].
 pub type StoreResult = Result<StoreResponse, StoreError>;
 
@@ -86,6 +89,25 @@ impl StoreContinuation {
             Self::Download { .. } | Self::Rebuild(RebuildCall::Read { .. }) => Priority::Bulk,
             _ => Priority::Control,
         }
+    }
+
+    /// Returns false if the component reports a failure itself, or can continue without the object.
+    pub fn needs_cause(&self) -> bool {
+        !self.accepts_unreadable()
+            && !matches!(
+                self,
+                Self::Facts(_) | Self::Recovery { .. } | Self::Download { .. }
+            )
+    }
+
+    /// Returns whether the component can continue without an object, and so may get
+    /// [`StoreResponse::Unreadable`].
+    fn accepts_unreadable(&self) -> bool {
+        matches!(
+            self,
+            Self::DiskCheck { .. }
+                | Self::Rebuild(RebuildCall::Scan { .. } | RebuildCall::Read { .. })
+        )
     }
 
     /// Returns how long the request may fail until the component gets the error. With `None` it
@@ -278,6 +300,26 @@ impl StoreCallTable {
                 .then(|| (call_id, failure.message.clone()))
         })?;
         Some((self.calls.remove(&call_id)?.continuation, message))
+    }
+
+    /// Removes a read that keeps failing while the store answers others, and returns its response.
+    pub fn take_unreadable_call(
+        &mut self,
+        now_ms: u64,
+    ) -> Option<(StoreContinuation, StoreResponse)> {
+        let is_unreadable = |call_id: &u64, call: &mut PendingCall| {
+            call.failure.as_ref().is_some_and(|failure| {
+                // Failures during an outage say nothing about the object.
+                let since_ms = failure.since_ms.max(self.access.recovery_ms());
+                now_ms >= since_ms + UNREADABLE_DELAY_MS
+                    && (self.access).is_proven_since(since_ms + UNREADABLE_DELAY_MS / 2)
+            }) && call.continuation.accepts_unreadable()
+                && matches!(**call.request, StoreRequest::Read { .. })
+                && !self.running.contains_key(call_id)
+        };
+        let (_, call) = self.calls.extract_if(.., is_unreadable).next()?;
+        let response = StoreResponse::Unreadable(call.failure?.message);
+        Some((call.continuation, response))
     }
 
     /// Returns whether `call` waits for the proof that the log is this cluster's.

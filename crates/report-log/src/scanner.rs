@@ -9,6 +9,9 @@ use crate::store::{StoreRequest, StoreResponse};
 use crate::stream::{ObjectId, StreamId, StreamSummary, format_log_prefix, format_stream_prefix};
 
 const PAGE_SIZE: usize = 256;
+/// The summary of an earlier object replaces that of this many unreadable ones. Without any summary,
+/// the whole stream is replayed.
+const MAX_UNREADABLE_COUNT: u64 = 2;
 
 /// The last object of a stream.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -37,7 +40,8 @@ enum Step {
         known: ObjectId,
         limit: Option<u64>,
     },
-    ReadEnd(ObjectId),
+    /// Has the last object, and the number of objects at the end that are unreadable.
+    ReadEnd(ObjectId, u64),
     Finished,
 }
 
@@ -67,9 +71,12 @@ impl LogScanner {
                     max_count: PAGE_SIZE,
                 }
             }
-            Step::ReadEnd(id) => StoreRequest::Read {
-                key: id.format_key(),
-            },
+            Step::ReadEnd(last, unreadable_count) => {
+                let sequence = last.sequence - unreadable_count;
+                StoreRequest::Read {
+                    key: ObjectId { sequence, ..last }.format_key(),
+                }
+            }
             Step::Finished => return None,
         })
     }
@@ -95,20 +102,38 @@ impl LogScanner {
                 let probe = select_probe(known.sequence, limit);
                 let mut ids = entries.iter().rev();
                 match ids.find_map(|entry| ObjectId::parse_key(&entry.key)) {
-                    Some(last) if entries.len() < PAGE_SIZE => Step::ReadEnd(last),
+                    Some(last) if entries.len() < PAGE_SIZE => Step::ReadEnd(last, 0),
                     Some(known) => Step::FindEnd { known, limit },
-                    None if probe == known.sequence => Step::ReadEnd(known),
+                    None if probe == known.sequence => Step::ReadEnd(known, 0),
                     None => Step::FindEnd {
                         known,
                         limit: Some(probe),
                     },
                 }
             }
-            (&Step::ReadEnd(id), StoreResponse::Object(object)) => {
+            (&Step::ReadEnd(last, count), StoreResponse::Unreadable(_))
+                if count < last.sequence.min(MAX_UNREADABLE_COUNT) =>
+            {
+                Step::ReadEnd(last, count + 1)
+            }
+            (
+                &Step::ReadEnd(id, unreadable_count),
+                response @ (StoreResponse::Object(_) | StoreResponse::Unreadable(_)),
+            ) => {
+                let object = match response {
+                    StoreResponse::Object(Some(object)) => object,
+                    _ => Default::default(),
+                };
+                let sequence = id.sequence - unreadable_count;
+                let summary = decode_header(ObjectId { sequence, ..id }, &object).map(|header| {
+                    let mut summary = header.summary;
+                    // No known position covers the unreadable objects.
+                    (sequence..id.sequence).for_each(|own| summary.append_object(own + 1));
+                    summary
+                });
                 let end = StreamEnd {
                     object_count: id.sequence.saturating_add(1),
-                    summary: decode_header(id, &object.unwrap_or_default())
-                        .map(|header| header.summary),
+                    summary,
                 };
                 self.streams.insert(id.stream, end);
                 let sequence = u64::MAX;

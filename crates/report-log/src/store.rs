@@ -86,6 +86,9 @@ pub enum StoreResponse {
     /// A read was answered with status 404. That proves nothing, because a proxy without its
     /// backend answers the same. [`StoreRequest::Find`] decides.
     NotFound,
+    /// The read of this object keeps failing while the store answers other requests. Has the error.
+    /// No store answers this itself, since only the caller that repeats a request can know it.
+    Unreadable(String),
     /// One page of a listing.
     Entries(Vec<ObjectEntry>),
 }

@@ -4,7 +4,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use asterism_cluster_api::{CauseCode, ClusterStatus, NodeId};
+use asterism_cluster_api::{CauseCode, ClusterStatus, NodeId, UNREAD_LOG_REJECTION};
 use clap::Args;
 use reqwest::Method;
 
@@ -44,9 +44,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     if let Some(key) = read_recovery_key(&arguments.cluster.directory)? {
         request["recovery_key"] = serde_json::to_value(key)?;
     }
-    client
-        .send_json(Method::POST, "/v1/recover", &request)
-        .await?;
+    send_recovery(&client, &request).await?;
     print_line(
         "The metadata and every shard now have a majority. `asterism status` shows the progress of any rebuild.",
     )?;
@@ -74,6 +72,21 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         print_line(format_args!("{} {}", cause.message, cause.remedy))?;
     }
     Ok(())
+}
+
+/// Asks each node in turn while the cause of the refusal may be that node's own access to the log.
+async fn send_recovery(client: &OperatorClient, request: &serde_json::Value) -> Result<()> {
+    let mut first_error = None;
+    for _ in 0..client.node_count() {
+        match client.send_json(Method::POST, "/v1/recover", request).await {
+            Err(error) if format!("{error:#}").contains(UNREAD_LOG_REJECTION) => {
+                first_error.get_or_insert(error);
+                client.prefer_next_node();
+            }
+            result => return result,
+        }
+    }
+    Err(first_error.expect("a client has at least one node"))
 }
 
 /// Returns the status once the relays know the recovered cluster's keys. Until then, they confirm

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use anyhow::{Result, ensure};
-use asterism_report_log::ReportLogConfig;
+use asterism_report_log::{ReportLogConfig, S3Config};
 use clap::Subcommand;
 
 use super::DirectoryArgument;
@@ -59,7 +59,14 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     let is_local = configs.iter().flat_map(|config| &config.node).all(|node| {
         (node.listen_address.parse::<SocketAddr>()).is_ok_and(|address| address.ip().is_loopback())
     });
-    let location = LogLocation::parse_url(url.as_deref(), &bucket, is_local, "a URL")?;
+    let is_bucket = url.as_ref().is_some_and(|url| url.starts_with("s3://"));
+    let first_bucket = configs.iter().find_map(get_bucket);
+    // Nodes in different networks may reach one bucket through different endpoints.
+    let parse_location = |former: Option<&S3Config>| {
+        let options = bucket.with_defaults_from(former.or(first_bucket).filter(|_| is_bucket));
+        LogLocation::parse_url(url.as_deref(), &options, is_local, "a URL")
+    };
+    let location = parse_location(None)?;
     let (section, credentials) = (location.to_config(), location.read_credentials()?);
     let mut former_sections = configs
         .iter()
@@ -77,11 +84,12 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         location.create_directory(directory)?;
     }
     install_recovery_key(directory, replace_recovery_key)?;
-    for node_directory in &node_directories {
+    for (node_directory, config) in node_directories.iter().zip(&configs) {
         if let Some(credentials) = &credentials {
             let path = node_directory.join(layout::REPORT_LOG_CREDENTIALS_FILE);
             write_private_file(&path, credentials)?;
         }
+        let section = parse_location(get_bucket(config))?.to_config();
         set_config_section(node_directory, "report_log", &section)?;
     }
     let copied_files = match credentials {
@@ -92,6 +100,10 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         "Back up {}. Copy each node's {copied_files} to its machine, and restart the nodes one at a time.",
         directory.join(layout::RECOVERY_KEY_FILE).display()
     ))
+}
+
+fn get_bucket(config: &Config) -> Option<&S3Config> {
+    config.report_log.as_ref()?.s3.as_ref()
 }
 
 /// Another endpoint, region or file of credentials may still reach the same objects.

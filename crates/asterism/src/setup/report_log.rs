@@ -12,7 +12,7 @@ use super::layout;
 use crate::files::{create_private_directory, read_file};
 
 /// How the nodes reach the bucket of an `s3://` URL.
-#[derive(Args)]
+#[derive(Args, Clone)]
 pub struct BucketOptions {
     /// TOML file with the bucket's access_key_id and secret_access_key. Each node gets a copy.
     #[arg(
@@ -21,12 +21,31 @@ pub struct BucketOptions {
         help_heading = "Report log"
     )]
     credentials_path: Option<PathBuf>,
-    /// URL of the S3-compatible service [default: that of AWS in the region]
+    /// URL of the S3-compatible service [default: the nodes' present one, or that of AWS in the region]
     #[arg(long = "s3-endpoint", value_name = "URL", help_heading = "Report log")]
     endpoint: Option<String>,
-    /// Region of the bucket [default: us-east-1]
+    /// Region of the bucket [default: the nodes' present one, or us-east-1]
     #[arg(long = "s3-region", value_name = "REGION", help_heading = "Report log")]
     region: Option<String>,
+}
+
+impl BucketOptions {
+    /// Takes the region and the endpoint from `former`, unless they are given. An endpoint that is
+    /// only the default for the former region follows the new one.
+    pub fn with_defaults_from(&self, former: Option<&S3Config>) -> Self {
+        let mut options = self.clone();
+        if let Some(former) = former {
+            options.region.get_or_insert_with(|| former.region.clone());
+            if former.endpoint != format_aws_endpoint(&former.region) {
+                (options.endpoint).get_or_insert_with(|| former.endpoint.clone());
+            }
+        }
+        options
+    }
+}
+
+fn format_aws_endpoint(region: &str) -> String {
+    format!("https://s3.{region}.amazonaws.com")
 }
 
 /// The store of a cluster's report log.
@@ -54,9 +73,8 @@ impl LogLocation {
                 "the report log's URL is invalid, expected s3://BUCKET or s3://BUCKET/PREFIX"
             );
             let region = options.region.as_deref().unwrap_or(DEFAULT_REGION);
-            let aws_endpoint = format!("https://s3.{region}.amazonaws.com");
             return Ok(Self::Bucket(S3Config {
-                endpoint: options.endpoint.clone().unwrap_or(aws_endpoint),
+                endpoint: (options.endpoint.clone()).unwrap_or_else(|| format_aws_endpoint(region)),
                 region: region.into(),
                 bucket: bucket.into(),
                 prefix: prefix.into(),
@@ -160,5 +178,37 @@ impl LogLocation {
             );
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parse_bucket(
+        region: Option<&str>,
+        endpoint: Option<&str>,
+        former: Option<&S3Config>,
+    ) -> S3Config {
+        let options = BucketOptions {
+            credentials_path: Some("credentials.toml".into()),
+            endpoint: endpoint.map(Into::into),
+            region: region.map(Into::into),
+        };
+        let options = options.with_defaults_from(former);
+        let location = LogLocation::parse_url(Some("s3://log"), &options, false, "a URL");
+        location.unwrap().to_config().s3.unwrap()
+    }
+
+    #[test]
+    fn omitted_region_and_endpoint_keep_their_former_values() {
+        for endpoint in [None, Some("http://store.test")] {
+            let former = parse_bucket(Some("eu-west-1"), endpoint, None);
+            assert_eq!(parse_bucket(None, None, Some(&former)), former);
+            assert_eq!(
+                parse_bucket(Some("eu-west-2"), None, Some(&former)),
+                parse_bucket(Some("eu-west-2"), endpoint, None)
+            );
+        }
     }
 }

@@ -79,6 +79,11 @@ define_codes! {
          cluster instead, restore its cluster directory and run `asterism recover`.";
     FactsNotLogged = "facts_not_logged", Critical Condition,
         "Repair the store of the report log. If the message names a damaged object, delete it.";
+    ReportLogFailing = "report_log_failing", Critical Condition,
+        "Repair the store, its credentials or the network. The relays keep their uploads meanwhile.";
+    ReportLogUnreadable = "report_log_unreadable", Critical Condition,
+        "Repair or restore the object in the store. If it is lost for good, give it up with \
+         `asterism epoch force-close`, which marks the epoch, and keeps all other reports.";
     MetricsLost = "metrics_lost", Critical Condition,
         "Register them again with `asterism metrics apply`, before any other. If an old copy of a disk has lost them, \
          the reports of all metrics wait at the mixing relays until then.";
@@ -187,9 +192,9 @@ define_codes! {
          confirm-time --yes`.";
     VerdictMissing = "verdict_missing", Warning Condition,
         "Ask a storage node that is upgraded, or complete the upgrade.";
-    ReportLogFailing = "report_log_failing", Warning Condition,
-        "Read the node's log, and repair the store, its credentials or the network. Keep the node \
-         running, so that it can prove that the log has caught up. Epochs do not close meanwhile.";
+    ReportLogUnreachable = "report_log_unreachable", Warning Condition,
+        "The store works for other nodes. Repair this node's network path or mount, its credentials \
+         or its clock.";
     ArchiveFailing = "archive_failing", Warning Condition,
         "Read the node's log, and repair its archive or its credentials. The epochs do not expire \
          meanwhile.";

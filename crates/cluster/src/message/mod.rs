@@ -269,6 +269,9 @@ pub(crate) struct Ping {
     /// See [`crate::peers::PeerTable::link_penalty`].
     #[serde(default, with = "asterism_storage::since_v4")]
     pub link_penalty: u16,
+    /// See [`crate::store_calls::StoreAccess::get_success_age_ms`].
+    #[serde(default, with = "asterism_storage::since_v6")]
+    pub store_success_age_ms: Option<u64>,
 }
 
 /// What a replica that makes progress tells the other replicas of its group.

@@ -46,6 +46,9 @@ pub(crate) struct RebuildRecord {
     positions: Dependencies,
     /// By shard, the number of this generation's secrets that the log has.
     secret_counts: BTreeMap<ShardId, u64>,
+    /// True once the operator has given up the unreadable objects that this generation lacks.
+    #[serde(default, with = "asterism_storage::since_v6")]
+    skips_unreadable_objects: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -190,6 +193,19 @@ impl EpochRecord {
     /// Returns whether a replay is due for another reason than the close.
     pub fn may_lack_commits(&self) -> bool {
         self.blocks_reads() || self.get_replay_state() == ReplayState::Stalled
+    }
+
+    /// Returns whether a replay may end without an object that no node can read. The replay of a
+    /// close may, because the shards have every acknowledged report.
+    pub fn may_skip_unreadable_objects(&self) -> bool {
+        self.rebuild.skips_unreadable_objects || !self.may_lack_commits()
+    }
+
+    /// Has no effect unless a replay needs those objects.
+    pub(super) fn give_up_unreadable_objects(&mut self) {
+        if self.may_lack_commits() {
+            (self.rebuild.skips_unreadable_objects, self.has_lost_reports) = (true, true);
+        }
     }
 
     pub fn blocks_reads(&self) -> bool {

@@ -33,6 +33,9 @@ pub(crate) struct RecoveryChanges {
     /// Stops waiting for its relays.
     #[serde(default, with = "asterism_storage::since_v3")]
     pub undrained_epoch: Option<Epoch>,
+    /// Is marked, and its replays skip the objects that are unreadable.
+    #[serde(default, with = "asterism_storage::since_v6")]
+    pub unreadable_epoch: Option<Epoch>,
 }
 
 impl Metadata {
@@ -60,6 +63,9 @@ impl Metadata {
         }
         if let Some(epoch) = changes.undrained_epoch {
             self.abort_drain(epoch)?;
+        }
+        if let Some(epoch) = changes.unreadable_epoch {
+            self.get_epoch_mut(epoch)?.give_up_unreadable_objects();
         }
         for result in changes.lost_results {
             let record = self.get_epoch_mut(result.epoch)?;
@@ -307,6 +313,7 @@ mod tests {
             stored_metadata: None,
             unlogged_results: Default::default(),
             awaited_nodes: BTreeSet::new(),
+            unreadable_epochs: BTreeSet::new(),
             version,
         };
         for version in [FormatVersion::V4, FormatVersion::CURRENT] {

@@ -596,6 +596,7 @@ impl Node {
             scrubber: &self.scrubber,
             rollback: &self.rollback,
             log_writer: &self.log_writer,
+            replayer: &self.replayer,
             intakes: &self.intakes,
             clock: &self.clock,
             randomness: &self.randomness,

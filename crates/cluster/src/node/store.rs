@@ -29,6 +29,12 @@ impl Node {
         {
             context.call_store(request, StoreContinuation::Probe);
         }
+        let is_enabled = self.sync.metadata().is_some_and(|own| own.facts.is_enabled);
+        let now_ms = context.now_ms();
+        let peer_success_ms = (self.peers.find_store_success_ms(now_ms))
+            .filter(|_| context.has_report_log || is_enabled);
+        let access = &mut context.store_calls.access;
+        access.observe_peers(peer_success_ms, !context.has_report_log, now_ms);
         self.poll_store_calls();
     }
 
@@ -36,6 +42,11 @@ impl Node {
         let now_ms = self.context.now_ms();
         while let Some((continuation, error)) = self.context.store_calls.take_expired_call(now_ms) {
             self.route_store_error(continuation, error);
+        }
+        while let Some((continuation, response)) =
+            self.context.store_calls.take_unreadable_call(now_ms)
+        {
+            self.route_store_response(continuation, response);
         }
         let context = &mut self.context;
         (context.store_calls).start_due_calls(now_ms, &mut context.actions);

@@ -134,6 +134,18 @@ impl PeerTable {
         replicas.map(|(_, own)| own.rate_bytes_per_s).sum()
     }
 
+    /// Returns the start of the latest successful probe among the peers that can use the store.
+    pub fn find_store_success_ms(&self, now_ms: u64) -> Option<u64> {
+        let pings = (self.iterate_nodes()).filter_map(|node| self.get_ping(node, now_ms));
+        let ages_ms = pings
+            .filter_map(|(ping, age_ms)| Some(age_ms.saturating_add(ping.store_success_age_ms?)));
+        Some(now_ms.saturating_sub(ages_ms.min()?))
+    }
+
+    pub fn has_store_access(&self, node: NodeId, now_ms: u64) -> bool {
+        (self.get_ping(node, now_ms)).is_some_and(|(ping, _)| ping.store_success_age_ms.is_some())
+    }
+
     pub fn is_up(&self, node: NodeId, now_ms: u64) -> bool {
         node == self.node_id || self.get_ping(node, now_ms).is_some()
     }

@@ -4,9 +4,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use asterism_cluster_api::{EpochState, NodeId, Unavailable};
+use asterism_cluster_api::{Cause, CauseCode, EpochState, NodeId, Unavailable};
 use asterism_protocol::Epoch;
-use asterism_report_log::{LogScanner, StoreResponse};
+use asterism_report_log::{LogScanner, StoreResponse, StreamId};
 use asterism_shard::{DeltaProgress, ShardId, ShardQuery, ShardResponse};
 
 use super::barrier::Barrier;
@@ -44,6 +44,8 @@ struct Run {
     scanner: LogScanner,
     plan: Option<ReplayPlan>,
     assigned_nodes: Vec<NodeId>,
+    /// The objects that the last node to try could not read, each with its error.
+    unreadable_objects: BTreeMap<(StreamId, u64), String>,
     barrier: Option<Barrier>,
     /// The answers to the barrier's current reads.
     shards: BTreeMap<ShardId, Option<(DeltaProgress, bool)>>,
@@ -90,6 +92,28 @@ impl Coordinator {
         }
     }
 
+    /// Yields the epoch and the error of each object that a replay waits for.
+    pub fn iterate_unreadable_objects(&self) -> impl Iterator<Item = (Epoch, &str)> {
+        self.runs.values().flat_map(|run| {
+            (run.unreadable_objects.values()).map(|error| (run.id.epoch, error.as_str()))
+        })
+    }
+
+    pub fn list_causes(&self, metadata: &Metadata) -> Vec<Cause> {
+        let causes = self.runs.values().filter_map(|run| {
+            let record = metadata.epochs.get(&run.id.epoch)?;
+            let error = run.unreadable_objects.values().next()?;
+            let message = format!(
+                "A replay waits for {} of the report log's objects, which the store fails to \
+                 return while it answers other requests. The first error is {error}",
+                run.unreadable_objects.len()
+            );
+            let cause = Cause::new(CauseCode::ReportLogUnreadable, message);
+            (!record.may_skip_unreadable_objects()).then(|| cause.with_epochs([run.id.epoch]))
+        });
+        causes.collect()
+    }
+
     pub fn has_run(&self, run_id: u64) -> bool {
         self.runs.contains_key(&run_id)
     }
@@ -132,6 +156,13 @@ impl Coordinator {
                 plan.has_damage |= report.has_damage;
                 plan.finish_range(&range);
                 run.last_success_ms = now_ms;
+                if !report.unreadable_objects.is_empty() {
+                    // Another node may be able to read them.
+                    self.backoffs_ms.insert(node, now_ms + RETRY_DELAY_MS);
+                }
+                let record = (inputs.sync.metadata()).and_then(|own| own.epochs.get(&run.id.epoch));
+                let may_skip = record.is_some_and(EpochRecord::may_skip_unreadable_objects);
+                run.record_unreadable_objects(&range, report.unreadable_objects, may_skip);
             }
             // The node continues the assignment that it has.
             Response::Failed(Unavailable::Timeout) if inputs.peers.can_reach(node, now_ms) => {
@@ -203,6 +234,7 @@ impl Run {
             scanner: LogScanner::new(id.epoch),
             plan: None,
             assigned_nodes: Vec::new(),
+            unreadable_objects: BTreeMap::new(),
             // The close has a barrier of its own.
             barrier: (record.may_lack_commits())
                 .then(|| Barrier::new(record.shards.len(), depths.max().unwrap_or(0))),
@@ -217,6 +249,27 @@ impl Run {
 
     fn get_record(&self) -> &EpochRecord {
         &self.metadata.epochs[&self.id.epoch]
+    }
+
+    /// Takes the `errors` of the assignment `range`. An object is skipped only after a second one.
+    fn record_unreadable_objects(
+        &mut self,
+        (stream, sequences): &ObjectRange,
+        errors: BTreeMap<u64, String>,
+        may_skip: bool,
+    ) {
+        let plan = self.plan.as_mut().expect("an assignment follows the scan");
+        let range = (*stream, sequences.start)..(*stream, sequences.end);
+        let earlier = BTreeMap::from_iter(self.unreadable_objects.extract_if(range, |_, _| true));
+        for (sequence, error) in errors {
+            if may_skip && earlier.contains_key(&(*stream, sequence)) {
+                tracing::error!(epoch = %self.id.epoch, error, "skipping an unreadable object");
+                plan.has_damage = true;
+            } else {
+                plan.defer_object(*stream, sequence);
+                self.unreadable_objects.insert((*stream, sequence), error);
+            }
+        }
     }
 
     fn take_due_request(&mut self, now_ms: u64) -> bool {

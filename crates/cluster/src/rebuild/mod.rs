@@ -17,9 +17,10 @@ mod plan;
 mod secrets;
 mod worker;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use asterism_cluster_api::{ReplayBatch, ReplayOutput, Unavailable};
+use asterism_cluster_api::{Cause, ReplayBatch, ReplayOutput, Unavailable};
 use asterism_protocol::Epoch;
 use asterism_report_log::{ObjectId, StoreResponse, StreamId};
 use bytes::Bytes;
@@ -55,6 +56,9 @@ pub(crate) struct ReplayReport {
     positions: Dependencies,
     /// True if an object is missing or damaged.
     has_damage: bool,
+    /// The sequences that are not replayed, because this node cannot read them, each with its error.
+    #[serde(default, with = "asterism_storage::since_v6")]
+    unreadable_objects: BTreeMap<u64, String>,
 }
 
 /// Asks the leader of a shard to commit an intake or secrets from the log.
@@ -144,6 +148,19 @@ impl Replayer {
     /// Must precede the handling of each successful request to the store, by any component.
     pub fn record_store_success(&mut self, now_ms: u64) {
         self.coordinator.last_store_success_ms = now_ms;
+    }
+
+    /// Returns the epochs whose replay has met an object that is still unreadable.
+    pub fn list_unreadable_epochs(&self) -> BTreeSet<Epoch> {
+        let objects = self.coordinator.iterate_unreadable_objects();
+        objects.map(|(epoch, _)| epoch).collect()
+    }
+
+    pub fn list_causes(&self, sync: &MetadataSync) -> Vec<Cause> {
+        let metadata = sync.metadata();
+        metadata.map_or(Vec::new(), |metadata| {
+            self.coordinator.list_causes(metadata)
+        })
     }
 
     /// Must follow each round of events.

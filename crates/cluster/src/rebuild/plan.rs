@@ -94,6 +94,11 @@ impl ReplayPlan {
         self.assigned.retain(|other| other != range);
     }
 
+    /// Assigns the object again after all others.
+    pub fn defer_object(&mut self, stream: StreamId, sequence: u64) {
+        self.pending.push_back((stream, sequence..sequence + 1));
+    }
+
     pub fn return_range(&mut self, range: ObjectRange) {
         self.finish_range(&range);
         self.pending.push_front(range);

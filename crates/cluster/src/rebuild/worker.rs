@@ -131,6 +131,15 @@ impl Worker {
             return;
         };
         task.read_count -= 1;
+        if let StoreResponse::Unreadable(error) = response {
+            tracing::error!(error, "an object of the report log is unreadable");
+            // An earlier release would ignore the list, and take the object for replayed.
+            if !inputs.sync.metadata().is_some_and(|own| own.supports_v6()) {
+                return self.fail_task(context, task_id);
+            }
+            task.report.unreadable_objects.insert(id.sequence, error);
+            return;
+        }
         let (StoreResponse::Object(object), Some((metadata, record))) =
             (response, task.get_record(inputs))
         else {

@@ -88,6 +88,9 @@ pub(crate) struct NodeSurvey {
     /// The result files that the node has failed to restore, because the report log lacks them.
     #[serde(default, with = "asterism_storage::since_v6")]
     pub unlogged_results: BTreeSet<ResultId>,
+    /// The epochs whose replay waits for an unreadable object. Only the metadata leader has any.
+    #[serde(default, with = "asterism_storage::since_v6")]
+    pub unreadable_epochs: BTreeSet<Epoch>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

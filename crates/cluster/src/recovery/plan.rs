@@ -242,7 +242,17 @@ impl Surveys {
     ) -> Result<Step, RecoveryError> {
         let record = metadata.epochs.get(&epoch);
         let record = record.ok_or(RecoveryError::UnknownEpoch(epoch))?;
+        let mut surveys = self.0.values();
+        let is_unreadable = surveys.any(|node| node.unreadable_epochs.contains(&epoch));
         let step = match record.state {
+            // The replay goes on with the other objects, so nothing else is given up.
+            _ if is_unreadable && !record.may_skip_unreadable_objects() => {
+                return Ok(Step::Commit(RecoveryChanges {
+                    unreadable_epoch: Some(epoch),
+                    ..RecoveryChanges::default()
+                }));
+            }
+            _ if is_unreadable => return Ok(Step::Finish),
             // This gives up nothing that a node holds, so it needs no survey of every member.
             _ if metadata.is_draining(epoch) => {
                 return Ok(Step::Commit(RecoveryChanges {
@@ -250,6 +260,7 @@ impl Surveys {
                     ..RecoveryChanges::default()
                 }));
             }
+            EpochState::Open | EpochState::Grace if scope.has_acted => return Ok(Step::Finish),
             EpochState::Open | EpochState::Grace => return Err(RecoveryError::EpochOpen(epoch)),
             EpochState::Closing => match self.plan_epoch_step(epoch, record) {
                 Some(step) => step,

@@ -9,6 +9,7 @@ use asterism_cluster_api::NodeId;
 
 use super::Replica;
 use crate::context::Context;
+use crate::ids::RaftGroupId;
 use crate::job::JobQueue;
 use crate::message::ReplicaProgress;
 use crate::peers::PeerTable;
@@ -116,6 +117,33 @@ impl Replica {
         }
         if peers.has_slow_link() {
             peers.start_leadership_backoff(now_ms);
+        }
+    }
+
+    /// Moves the leadership to a voter that can use the report log's store, if this node cannot. Only
+    /// a leader logs the metadata and a shard's secrets, and scans the log.
+    pub(super) fn tick_store_access(&mut self, context: &Context, peers: &PeerTable) {
+        if !self.is_leader() || !context.store_calls.access.is_isolated() {
+            return;
+        }
+        let now_ms = context.now_ms();
+        let successors = self.voters().iter().copied().filter(|&voter| {
+            peers.has_store_access(voter.node(), now_ms)
+                && self.consensus.is_follower_current(voter)
+        });
+        // A successor may refuse, so the choice varies with the attempt, and with the group.
+        let successors = Vec::from_iter(successors);
+        let shard_index = match self.group {
+            RaftGroupId::Metadata => 0,
+            RaftGroupId::Shard(_, shard) => u64::from(shard.0),
+        };
+        let attempt_index = now_ms / RESIGNATION_INTERVAL_MS + shard_index;
+        if !successors.is_empty()
+            && (self.stall.resignation_interval).poll_due(now_ms, RESIGNATION_INTERVAL_MS)
+        {
+            let successor = successors[attempt_index as usize % successors.len()];
+            tracing::warn!(group = %self.group, node = %successor.node(), "transferring the leadership, because this node cannot use the report log's store");
+            self.consensus.raft.transfer_leadership(successor);
         }
     }
 

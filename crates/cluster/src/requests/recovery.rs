@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use asterism_cluster_api::{AdminError, NodeId, Unavailable};
+use asterism_cluster_api::{AdminError, NodeId, UNREAD_LOG_REJECTION, Unavailable};
 use asterism_protocol::Epoch;
 use asterism_report_log::StoreResponse;
 use asterism_shard::{ShardId, ShardResponse};
@@ -156,9 +156,7 @@ impl RecoveryCoordinator {
                     self.delayed.push((context.now_ms() + delay_ms, run));
                 }
             },
-            Err(error) => {
-                run.reject_command(format!("a recovery must read the report log: {error}"))
-            }
+            Err(error) => run.reject_command(format!("{UNREAD_LOG_REJECTION}: {error}")),
         }
     }
 

@@ -7,9 +7,12 @@ use crate::ids::RaftGroupId;
 use crate::metadata::{
     HealthReport, Metadata, ObserverState, compute_status, create_no_quorum_cause,
 };
+use crate::resource_budget::DiskUse;
+use crate::store_calls::StoreContinuation;
 
 const MAX_PIPELINE_LAG_MS: u64 = 120_000;
-use crate::resource_budget::DiskUse;
+/// A request to the store that succeeds within this time of its first failure raises no cause.
+const STORE_FAILURE_DELAY_MS: u64 = 3000;
 
 impl Inspector<'_> {
     pub fn compute_local_status(&self) -> Option<ClusterStatus> {
@@ -33,11 +36,13 @@ impl Inspector<'_> {
             .chain(self.randomness.list_causes(self.context, self.sync))
             .chain(self.facts.find_cause())
             .chain(self.facts.find_key_cause())
+            .chain(self.find_store_cause())
             .chain(services.values().flatten().cloned())
             .map(|cause| cause.with_nodes([self.node_id()]));
         HealthReport {
             causes: own_causes
                 .chain(self.list_shard_causes())
+                .chain(self.replayer.list_causes(self.sync))
                 .chain(
                     self.sync
                         .metadata()
@@ -99,6 +104,36 @@ impl Inspector<'_> {
             );
         }
         causes
+    }
+
+    /// Returns why this node's requests to the report log's store keep waiting, if they do.
+    fn find_store_cause(&self) -> Option<Cause> {
+        let calls = &self.context.store_calls;
+        if !self.context.has_report_log {
+            let is_enabled = self.sync.metadata()?.facts.is_enabled;
+            let is_leader = self.find_leader(RaftGroupId::Metadata) == Some(self.node_id());
+            let message = "The metadata is not logged, and no logged epoch closes: the metadata \
+                           leader has no [report_log]; restore that section in its config.toml";
+            return (is_enabled && is_leader)
+                .then(|| Cause::new(CauseCode::FactsNotLogged, message));
+        }
+        let failure = (calls.access.get_failure())
+            .or_else(|| calls.find_failure(StoreContinuation::needs_cause))
+            .filter(|own| self.now_ms() >= own.since_ms + STORE_FAILURE_DELAY_MS)
+            .filter(|_| !calls.owner_check.is_foreign())?;
+        let (code, subject) = match calls.access.is_isolated() {
+            true => (
+                CauseCode::ReportLogUnreachable,
+                "A node cannot use the report log's store, so it refuses reports and leaves its \
+                 work to the nodes that can",
+            ),
+            false => (
+                CauseCode::ReportLogFailing,
+                "Requests to the report log's store keep failing, so reports are refused and no \
+                 epoch closes",
+            ),
+        };
+        Some(Cause::new(code, format!("{subject}: {}", failure.message)))
     }
 
     /// Lists the causes that concern a shard as a whole, and so name no node.

@@ -20,6 +20,7 @@ use crate::ids::RaftGroupId;
 use crate::ingest::IntakeRouter;
 use crate::metadata_sync::MetadataSync;
 use crate::peers::PeerTable;
+use crate::rebuild::Replayer;
 use crate::replica::ReplicaSet;
 use crate::report_log::LogWriter;
 use crate::rollback::RollbackDetector;
@@ -38,6 +39,7 @@ pub(crate) struct Inspector<'a> {
     pub scrubber: &'a Scrubber,
     pub rollback: &'a RollbackDetector,
     pub log_writer: &'a LogWriter,
+    pub replayer: &'a Replayer,
     pub intakes: &'a IntakeRouter,
     pub clock: &'a ConfirmedClock,
     pub randomness: &'a RandomnessObserver,

@@ -68,8 +68,11 @@ impl HealthMonitor {
             false => inspector.find_catch_up_fault(metadata),
         };
         self.has_caught_up = catch_up_fault.is_none();
-        let collector_fault = catch_up_fault.or_else(|| inspector.find_intake_fault(metadata));
-        let operator_fault = inspector.find_storage_fault(metadata, self.has_caught_up);
+        let store_fault = inspector.find_store_fault(metadata);
+        let collector_fault =
+            (catch_up_fault.or(store_fault)).or_else(|| inspector.find_intake_fault(metadata));
+        let operator_fault =
+            (inspector.find_storage_fault(metadata, self.has_caught_up)).or(store_fault);
 
         let filter_fault = |fault: Option<_>, published: Option<_>, since_ms: &mut Option<u64>| {
             *since_ms = fault.map(|_| since_ms.unwrap_or(now_ms));
@@ -114,6 +117,13 @@ impl Inspector<'_> {
         }
         let mut missing_data = self.iterate_missing_data(metadata, false);
         missing_data.find_map(|data| data.has_source.then_some(data.fault))
+    }
+
+    /// An outage of the whole store is no fault of a node, because no other would do better.
+    fn find_store_fault(&self, metadata: &Metadata) -> Option<NodeFault> {
+        let record = (metadata.epochs).get(&self.sync.current_epoch().get_default());
+        (self.context.store_calls.access.is_isolated() && record?.is_logged())
+            .then_some(NodeFault::ReportLogUnreachable)
     }
 
     fn find_intake_fault(&self, metadata: &Metadata) -> Option<NodeFault> {

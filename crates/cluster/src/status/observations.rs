@@ -43,6 +43,8 @@ impl Inspector<'_> {
             led_groups: self.replicas.list_led_groups(),
             generations: self.replicas.list_generations(),
             link_penalty: self.peers.link_penalty(),
+            store_success_age_ms: (self.context.store_calls.access)
+                .get_success_age_ms(self.now_ms()),
             report: None,
             rollback: Default::default(),
         };
@@ -85,6 +87,7 @@ impl Inspector<'_> {
             unlogged_results: self.results.unlogged_results().clone(),
             key_counts: key_counts.clone(),
             awaited_nodes: self.rollback.awaited_nodes().clone(),
+            unreadable_epochs: self.replayer.list_unreadable_epochs(),
             version: Some(FormatVersion::CURRENT),
             stored_metadata: (self.state.metadata_copy.metadata())
                 .filter(|_| self.sync.metadata().is_none())

@@ -3,6 +3,10 @@
 //! A probe reads a key that never exists, which takes a read and a listing. After a failed write it
 //! also writes, until a write succeeds. So a node with a read-only mount does not count as repaired
 //! merely because it has stopped writing.
+//!
+//! The pings carry each node's last success. A node is *isolated* if a peer's probe has succeeded
+//! between two of its own failures, which an outage of the whole store does not cause. It then fails
+//! `/healthz` and leads no group that needs the store.
 
 use asterism_report_log::{CREATE_CHECK_KEY, StoreRequest};
 use bytes::Bytes;
@@ -13,6 +17,8 @@ use super::StoreFailure;
 const PROBE_INTERVAL_MS: u64 = 5000;
 /// The interval while a request fails.
 const FAILURE_PROBE_INTERVAL_MS: u64 = 1000;
+/// Shorter failures isolate no node. A probe that runs this long counts as another failure.
+const ISOLATION_DELAY_MS: u64 = 3000;
 const ABSENT_KEY: &str = "read-check";
 
 #[derive(Default)]
@@ -23,6 +29,14 @@ pub(crate) struct StoreAccess {
     write_failure: Option<StoreFailure>,
     /// The start of the last probe that has succeeded.
     proven_ms: Option<u64>,
+    /// The starts of the first and the last probe that have failed since then.
+    failed_probes_ms: Option<(u64, u64)>,
+    /// The start of a peer's successful probe that has followed the first of those.
+    peer_success_ms: Option<u64>,
+    /// When the probe last succeeded after it had failed for [`ISOLATION_DELAY_MS`].
+    recovery_ms: u64,
+    has_peer_access: bool,
+    is_isolated: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -46,9 +60,47 @@ impl StoreAccess {
 
     /// Returns whether the store has answered a probe that started at `time_ms` or later, and
     /// nothing has shown an outage since.
-    #[expect(dead_code)]
     pub fn is_proven_since(&self, time_ms: u64) -> bool {
         self.get_failure().is_none() && self.proven_ms >= Some(time_ms)
+    }
+
+    /// Returns the end of the last outage, or 0.
+    pub fn recovery_ms(&self) -> u64 {
+        self.recovery_ms
+    }
+
+    /// Returns the time since the start of the last successful probe, unless requests fail now.
+    pub fn get_success_age_ms(&self, now_ms: u64) -> Option<u64> {
+        Some(now_ms - self.proven_ms.filter(|_| self.get_failure().is_none())?)
+    }
+
+    /// Returns whether this node cannot use the store although a peer can.
+    pub fn is_isolated(&self) -> bool {
+        self.is_isolated
+    }
+
+    /// Returns false if a peer has proven its access, and this node has not.
+    pub fn may_request_leadership(&self) -> bool {
+        !self.has_peer_access || self.is_proven_since(0)
+    }
+
+    /// Takes the start of the latest probe among the peers that have access. `is_unconfigured` says
+    /// that this node has no `[report_log]`.
+    pub fn observe_peers(&mut self, success_ms: Option<u64>, is_unconfigured: bool, now_ms: u64) {
+        self.has_peer_access = success_ms.is_some();
+        self.peer_success_ms = (self.failed_probes_ms.zip(success_ms))
+            .filter(|&((first_ms, _), success_ms)| success_ms > first_ms)
+            .map(|(_, success_ms)| self.peer_success_ms.unwrap_or(success_ms));
+        let last_failed_ms = match self.probe {
+            Probe::Running { start_ms } if now_ms >= start_ms + ISOLATION_DELAY_MS => {
+                Some(start_ms)
+            }
+            _ => self.failed_probes_ms.map(|(_, last_ms)| last_ms),
+        };
+        let has_failed_again = self.peer_success_ms.is_some()
+            && last_failed_ms >= self.peer_success_ms
+            && (self.get_failure()).is_some_and(|own| now_ms >= own.since_ms + ISOLATION_DELAY_MS);
+        self.is_isolated = has_failed_again || is_unconfigured && self.has_peer_access;
     }
 
     /// Returns the probe's request, if one is due. Pass its outcome to [`Self::finish_probe`].
@@ -71,14 +123,21 @@ impl StoreAccess {
 
     pub fn finish_probe(&mut self, result: Result<(), String>, now_ms: u64) {
         let had_failure = self.get_failure().is_some();
-        match (result, self.probe) {
-            (Ok(()), Probe::Running { start_ms }) => {
-                (self.probe_failure, self.proven_ms) = (None, Some(start_ms));
-            }
-            (Err(message), _) if !self.is_write_probe => {
-                StoreFailure::record_error(&mut self.probe_failure, message, now_ms);
-            }
-            _ => {}
+        let Probe::Running { start_ms } = self.probe else {
+            unreachable!("only a running probe has an outcome");
+        };
+        let first_failed_ms = self
+            .failed_probes_ms
+            .map_or(start_ms, |(first_ms, _)| first_ms);
+        if result.is_ok() && start_ms >= first_failed_ms + ISOLATION_DELAY_MS {
+            self.recovery_ms = now_ms;
+        }
+        self.failed_probes_ms = result.is_err().then_some((first_failed_ms, start_ms));
+        match result {
+            Ok(()) => (self.probe_failure, self.proven_ms) = (None, Some(start_ms)),
+            // `record_failure` has it.
+            Err(_) if self.is_write_probe => {}
+            Err(message) => StoreFailure::record_error(&mut self.probe_failure, message, now_ms),
         }
         self.log_change(had_failure);
         let interval_ms = match (&self.probe_failure, &self.write_failure) {

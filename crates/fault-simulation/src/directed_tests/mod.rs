@@ -33,6 +33,7 @@ mod reveal_retry;
 mod rollbacks;
 mod stale_views;
 mod stalls;
+mod store_faults;
 mod witnesses;
 
 use asterism_cluster_api::{ClusterStatus, EpochStatus};

@@ -7,10 +7,12 @@ use rand::seq::IndexedRandom;
 use crate::simulation::store::REQUEST_TIMEOUT_MS;
 use crate::simulation::{Simulation, StoreOutage};
 
-const OUTAGES: [StoreOutage; 3] = [
+const OUTAGES: [StoreOutage; 5] = [
     StoreOutage::Refused,
     StoreOutage::Hung,
     StoreOutage::ResponsesLost,
+    StoreOutage::NotFound,
+    StoreOutage::Throttled,
 ];
 
 impl Simulation {

@@ -1,10 +1,10 @@
 //! The report log's store, with its delays and outages.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use asterism_cluster::{Event, StoreCall};
+use asterism_cluster::{Event, StoreCall, StoreResult};
 use asterism_cluster_api::NodeId;
-use asterism_report_log::{MemoryStore, ObjectId, StoreError, StoreRequest};
+use asterism_report_log::{MemoryStore, ObjectId, StoreError, StoreRequest, StoreResponse};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use super::{ProcessId, Simulation};
@@ -12,12 +12,21 @@ use super::{ProcessId, Simulation};
 /// The time after which the driver answers a request that hangs.
 pub(crate) const REQUEST_TIMEOUT_MS: u64 = 10_000;
 
+const THROTTLED_INTERVAL_MS: u64 = 10;
+const THROTTLED_BURST_MS: u64 = 200;
+
 pub(crate) struct LogStore {
     pub memory: MemoryStore,
     /// The log of another cluster, to which `misconfigured_nodes` send their requests.
     pub foreign_memory: MemoryStore,
     pub misconfigured_nodes: BTreeSet<NodeId>,
     pub outage: Option<StoreOutage>,
+    /// The outages that only one node has.
+    pub node_outages: BTreeMap<NodeId, StoreOutage>,
+    /// Each read of these objects fails, as after a checksum error in the store.
+    pub unreadable_keys: BTreeSet<String>,
+    /// The earliest time at which a throttled store serves another request.
+    next_admission_ms: u64,
     /// The upper bound on the delay of a request, and on that of its response.
     pub max_delay_ms: u64,
     /// Replaces the delay of the next write to a stream.
@@ -36,6 +45,10 @@ pub(crate) enum StoreOutage {
     Hung,
     /// Each request takes effect, and times out.
     ResponsesLost,
+    /// A proxy answers each request with status 404.
+    NotFound,
+    /// Serves one request per [`THROTTLED_INTERVAL_MS`] on average, and refuses the others.
+    Throttled,
 }
 
 impl LogStore {
@@ -45,11 +58,49 @@ impl LogStore {
             foreign_memory: MemoryStore::default(),
             misconfigured_nodes: BTreeSet::new(),
             outage: None,
+            node_outages: BTreeMap::new(),
+            unreadable_keys: BTreeSet::new(),
+            next_admission_ms: 0,
             max_delay_ms: 2,
             next_object_delay_ms: None,
             read_objects: None,
             rng: StdRng::seed_from_u64(seed),
         }
+    }
+
+    /// Returns the result of a request of `node`, and its delay.
+    fn execute_request(
+        &mut self,
+        node: NodeId,
+        request: StoreRequest,
+        now_ms: u64,
+    ) -> (StoreResult, u64) {
+        let mut outage = self.outage.or(self.node_outages.get(&node).copied());
+        if outage == Some(StoreOutage::Throttled) && now_ms >= self.next_admission_ms {
+            outage = None;
+            self.next_admission_ms =
+                self.next_admission_ms.max(now_ms - THROTTLED_BURST_MS) + THROTTLED_INTERVAL_MS;
+        }
+        let memory = match self.misconfigured_nodes.contains(&node) {
+            true => &mut self.foreign_memory,
+            false => &mut self.memory,
+        };
+        let response = match (outage, request) {
+            (Some(StoreOutage::NotFound), StoreRequest::Read { .. }) => {
+                Some(StoreResponse::NotFound)
+            }
+            (_, StoreRequest::Read { key }) if self.unreadable_keys.contains(&key) => None,
+            (None | Some(StoreOutage::ResponsesLost), request) => {
+                Some(memory.execute_request(request)).filter(|_| outage.is_none())
+            }
+            _ => None,
+        };
+        let delay_ms = match outage {
+            Some(StoreOutage::Hung | StoreOutage::ResponsesLost) => REQUEST_TIMEOUT_MS,
+            _ => self.draw_delay_ms(),
+        };
+        let result = response.ok_or_else(|| StoreError("simulated outage".into()));
+        (result, delay_ms)
     }
 
     fn draw_delay_ms(&mut self) -> u64 {
@@ -67,21 +118,9 @@ impl Simulation {
         }
         let delay_ms = (self.store.next_object_delay_ms.take_if(|_| is_object))
             .unwrap_or_else(|| self.store.draw_delay_ms());
-        let is_misconfigured = self.store.misconfigured_nodes.contains(&id.0);
         self.schedule_event(delay_ms, move |simulation| {
-            let store = &mut simulation.store;
-            let memory = match is_misconfigured {
-                true => &mut store.foreign_memory,
-                false => &mut store.memory,
-            };
-            let response = matches!(store.outage, None | Some(StoreOutage::ResponsesLost))
-                .then(|| memory.execute_request(request));
-            let delay_ms = match store.outage {
-                None | Some(StoreOutage::Refused) => store.draw_delay_ms(),
-                Some(_) => REQUEST_TIMEOUT_MS,
-            };
-            let result = (response.filter(|_| store.outage.is_none()))
-                .ok_or_else(|| StoreError("simulated outage".into()));
+            let now_ms = simulation.now_ms;
+            let (result, delay_ms) = simulation.store.execute_request(id.0, request, now_ms);
             simulation.schedule_input(id, delay_ms, Event::StoreResult(call.call_id, result));
         });
     }

@@ -424,6 +424,7 @@ fn recovery_marks_an_epoch_whose_lost_close_may_not_have_waited_for_the_relays()
             digest: Default::default(),
         }));
         fixture.recover_metadata(Some(NodeSurvey {
+            unreadable_epochs: Default::default(),
             disk_id: DiskId::INITIAL,
             unix_ms: CLOSE_S * 1000,
             metadata: None,

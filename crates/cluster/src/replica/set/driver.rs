@@ -150,10 +150,15 @@ impl ReplicaSet {
         );
         replica.tick_links(context, peers);
         replica.tick_fsync_lag(context, peers);
+        let needs_store = record.is_none_or(|record| record.is_logged());
+        if needs_store {
+            replica.tick_store_access(context, peers);
+        }
         if !replica.is_leader() {
             let known_leader = peers.find_leader(group, context.now_ms());
             let may_lead = sync.is_ready()
                 && !context.is_stopping
+                && (!needs_store || context.store_calls.access.may_request_leadership())
                 && peers.may_request_leadership(context.now_ms());
             replica.throttle = Default::default();
             replica.membership.tick_follower(
