@@ -101,8 +101,11 @@ impl Health {
     ) -> Self {
         let mut merged: Vec<Cause> = Vec::new();
         for cause in causes {
+            // Each node names another key of the store, and one example is enough.
+            let is_example = cause.has_code(CauseCode::ReportLogFailing);
             let is_similar = |known: &&mut Cause| {
-                (&known.code, &known.message) == (&cause.code, &cause.message)
+                known.code == cause.code
+                    && (is_example || known.message == cause.message)
                     && (known.nodes == cause.nodes || known.epochs == cause.epochs)
             };
             match merged.iter_mut().find(is_similar) {

@@ -60,7 +60,11 @@ impl Lane {
     }
 
     pub fn get_error(&self) -> Option<&str> {
-        Some(&self.store_failure.as_ref().or(self.failure.as_ref())?.0)
+        (self.get_store_error()).or(self.failure.as_ref().map(|(error, _)| error.as_str()))
+    }
+
+    pub fn get_store_error(&self) -> Option<&str> {
+        Some(&self.store_failure.as_ref()?.0)
     }
 
     /// Returns whether the lane has an error, or the running operation has taken `timeout_ms`.

@@ -20,6 +20,7 @@ use super::lane::Lane;
 use super::loader::{FactLoader, LoggedFacts};
 use super::objects::{self, Snapshot};
 use super::recipients::{OtherKeys, collect_other_keys, find_key_cause};
+use super::result_audit::ResultAudit;
 use super::result_uploader::ResultUploader;
 use crate::context::Context;
 use crate::ids::RaftGroupId;
@@ -72,6 +73,7 @@ pub(crate) struct FactLogger {
     logged_results: BTreeSet<ResultId>,
     other_keys: OtherKeys,
     uploader: ResultUploader,
+    audit: ResultAudit,
     cleaner: Cleaner,
 }
 
@@ -150,6 +152,7 @@ impl FactLogger {
             self.start_operation(context, &metadata);
         }
         if self.halt.is_none() && self.logged.is_some() {
+            self.audit.poll_listing(context, &self.logged_results);
             self.start_upload(context, peers, &metadata);
             self.start_deletion(context, &metadata);
         }
@@ -248,8 +251,9 @@ impl FactLogger {
                 format!("The nodes' metadata is old, so they serve nothing: {error}"),
             ),
             None => {
-                let lanes = [&self.lane, &self.uploader.lane, &self.cleaner.lane];
-                let error = lanes.into_iter().find_map(Lane::get_error)?;
+                // An upload whose source fails is repeated with another.
+                let error = (self.lane.get_error().or(self.cleaner.lane.get_error()))
+                    .or(self.uploader.lane.get_store_error())?;
                 let message = format!("The metadata is not logged, and no epoch closes: {error}");
                 Cause::new(CauseCode::FactsNotLogged, message)
             }
@@ -277,7 +281,12 @@ impl FactLogger {
             return;
         };
         if self.uploader.lane.is_running(id) {
-            (self.logged_results).extend(self.uploader.handle_store_response(context, id));
+            if let Some(result) = self.uploader.handle_store_response(context, id, response) {
+                self.logged_results.insert(result);
+                self.audit.incomplete_results.remove(&result);
+            }
+        } else if self.audit.lane.is_running(id) {
+            self.audit.handle_response(context, id, response);
         } else if self.cleaner.lane.is_running(id) {
             let logged = self.logged.as_ref().and_then(|own| own.snapshot.as_ref());
             let is_deletable = |epoch| {
@@ -292,7 +301,8 @@ impl FactLogger {
                     propose_change(replica, FactChange::ConfirmDeletion(epoch))
                 }
                 Some(Deletion::Results(epoch)) => {
-                    self.logged_results.retain(|result| result.epoch != epoch)
+                    self.logged_results.retain(|result| result.epoch != epoch);
+                    self.audit.listed_epochs.remove(&epoch);
                 }
                 Some(Deletion::Keys(_) | Deletion::Sweep) | None => {}
             }
@@ -579,7 +589,8 @@ impl FactLogger {
         Ok(None)
     }
 
-    /// The files of a due close come first. The others are from before the cluster had this log.
+    /// The files of a due close come first. The others are from before the cluster had this log, or
+    /// the store has lost them.
     fn start_upload(&mut self, context: &mut Context, peers: &PeerTable, metadata: &Metadata) {
         let now_ms = context.now_ms();
         if !self.uploader.lane.is_ready(now_ms) {
@@ -587,7 +598,10 @@ impl FactLogger {
         }
         let mut select_upload =
             |results: &mut dyn Iterator<Item = ResultId>| -> Option<(ResultId, NodeId)> {
-                let results = results.filter(|result| !self.logged_results.contains(result));
+                let results = results.filter(|result| {
+                    !self.logged_results.contains(result)
+                        || self.audit.incomplete_results.contains(result)
+                });
                 let uploads = results.flat_map(|result| {
                     let shard = metadata.get_shard(result.epoch, result.shard).into_iter();
                     let holders = shard.flat_map(|own| {
@@ -617,7 +631,8 @@ impl FactLogger {
             return;
         };
         let mut closed_epochs = metadata.facts.pending_deletions.iter().copied();
-        let mut result_epochs = self.logged_results.iter().map(|result| result.epoch);
+        let mut result_epochs = (self.logged_results.iter().map(|result| result.epoch))
+            .chain(self.audit.listed_epochs.iter().copied());
         let is_expired =
             |epoch: &Epoch| *epoch < logged.expired_below && !logged.epochs.contains_key(epoch);
         let deletion = (closed_epochs

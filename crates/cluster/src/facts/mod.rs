@@ -10,6 +10,7 @@ mod logger;
 pub(crate) mod objects;
 mod owner_check;
 mod recipients;
+mod result_audit;
 mod result_uploader;
 
 pub(crate) use loader::{FactLoader, LoggedFacts};

@@ -18,6 +18,8 @@ use crate::stored::{decode_replicated, encode_replicated};
 pub(super) const SNAPSHOTS_PREFIX: &str = "facts";
 /// A result file is stored in parts of this size, and a shorter last one.
 pub(crate) const RESULT_PART_BYTES: u64 = 4 << 20;
+/// The size of the object of a full part: the version, the checksum, the file's size and the part.
+pub(super) const FULL_RESULT_OBJECT_BYTES: u64 = 1 + 4 + 8 + RESULT_PART_BYTES;
 const OBJECT_VERSION: u8 = 1;
 
 /// The content of `facts/SEQUENCE`.

@@ -1,7 +1,11 @@
 //! Copies one result file from a node that has it to the report log, part by part.
+//!
+//! A part that the log has with other content is replaced, but only once the digest has shown that
+//! the node's file is the intact one.
 
 use asterism_cluster_api::NodeId;
-use asterism_report_log::StoreRequest;
+use asterism_report_log::{StoreRequest, StoreResponse};
+use aws_lc_rs::digest;
 
 use super::lane::Lane;
 use super::objects::{self, RESULT_PART_BYTES};
@@ -25,6 +29,10 @@ struct Upload {
     /// The start of `part` in the file.
     offset: u64,
     part: Vec<u8>,
+    /// Has the parts before `part`.
+    hasher: digest::Context,
+    /// The keys of the parts that the log has with other content.
+    conflicting_keys: Vec<String>,
 }
 
 impl ResultUploader {
@@ -37,6 +45,8 @@ impl ResultUploader {
             size_bytes: 0,
             offset: 0,
             part: Vec::new(),
+            hasher: digest::Context::new(&digest::SHA256),
+            conflicting_keys: Vec::new(),
         });
         context.call_node(
             source,
@@ -67,16 +77,38 @@ impl ResultUploader {
         upload.continue_part(context, id);
     }
 
-    /// Returns the file once the log has its last part.
-    pub fn handle_store_response(&mut self, context: &mut Context, id: u64) -> Option<ResultId> {
-        let mut upload = self.upload.take()?;
+    /// Returns the file once the log has each part of it.
+    pub fn handle_store_response(
+        &mut self,
+        context: &mut Context,
+        id: u64,
+        response: StoreResponse,
+    ) -> Option<ResultId> {
+        let Some(mut upload) = self.upload.take() else {
+            let error = "the report log had a damaged part of a result file".into();
+            self.lane.finish_operation(Err(error), context.now_ms());
+            return None;
+        };
+        if response == StoreResponse::AlreadyExists {
+            let key = objects::format_result_part_key(&upload.result, upload.offset);
+            upload.conflicting_keys.push(key);
+        }
         upload.offset += RESULT_PART_BYTES;
         if upload.offset < upload.size_bytes {
             self.upload.insert(upload).continue_part(context, id);
-            return None;
+        } else if upload.hasher.finish().as_ref() != upload.result.digest {
+            let error = format!("node {} sends a damaged result file", upload.source);
+            self.lane.finish_operation(Err(error), context.now_ms());
+        } else if upload.conflicting_keys.is_empty() {
+            self.lane.finish_operation(Ok(()), context.now_ms());
+            return Some(upload.result);
+        } else {
+            // Its response ends this attempt, and the next one writes those parts.
+            let keys = upload.conflicting_keys;
+            tracing::warn!(?keys, "replacing damaged parts of a result file");
+            context.call_store(StoreRequest::Delete { keys }, StoreContinuation::Facts(id));
         }
-        self.lane.finish_operation(Ok(()), context.now_ms());
-        Some(upload.result)
+        None
     }
 }
 
@@ -94,6 +126,7 @@ impl Upload {
             return context.call_node(self.source, request, Continuation::ResultUpload(id));
         }
         let key = objects::format_result_part_key(&self.result, self.offset);
+        self.hasher.update(&self.part);
         let content = objects::encode_result_part(self.size_bytes, &std::mem::take(&mut self.part));
         context.call_store(
             StoreRequest::Create { key, content },

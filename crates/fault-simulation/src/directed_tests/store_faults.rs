@@ -289,3 +289,37 @@ fn late_object_of_a_closed_epoch_is_deleted_and_foreign_objects_stay() {
     let keys = keys.filter(|key| key.starts_with("epochs/0/") || key.starts_with("results/0/"));
     assert_eq!(Vec::from_iter(keys), foreign_keys);
 }
+
+#[test]
+fn result_files_that_the_store_has_lost_are_uploaded_again() {
+    let mut simulation = start_loaded_cluster(20);
+    wait_for_deletion(&mut simulation, 30_000);
+    let list_results = |simulation: &Simulation| {
+        let mut objects = simulation.store.memory.objects.clone();
+        objects.retain(|key, _| key.starts_with("results/0/"));
+        objects
+    };
+    let expected = list_results(&simulation);
+    (simulation.store.memory.objects).remove(expected.keys().next().unwrap());
+    simulation.restart_nodes();
+    simulation.run_for(5000);
+    assert!(list_results(&simulation) == expected);
+}
+
+#[test]
+fn damaged_part_from_an_interrupted_upload_is_replaced_before_the_close() {
+    let run_until_close = |objects: &[(String, Bytes)]| {
+        let mut simulation = start_loaded_cluster(20);
+        simulation.wait_for_status("the epoch closes", 30_000, |status| {
+            status.epochs[0].state == EpochState::Closing
+        });
+        (simulation.store.memory.objects).extend(objects.iter().cloned());
+        wait_for_deletion(&mut simulation, 30_000);
+        let objects = simulation.store.memory.objects.clone().into_iter();
+        Vec::from_iter(objects.filter(|(key, _)| key.starts_with("results/0/")))
+    };
+    // The simulation is deterministic, so the second run has the same files.
+    let expected = run_until_close(&[]);
+    let damaged_part = (expected[0].0.clone(), expected[0].1.slice(..20));
+    assert!(run_until_close(&[damaged_part]) == expected);
+}
