@@ -186,6 +186,7 @@ impl Versioned for RelayChange {
             | Self::MarkFormerDisk
             | Self::SetSilent(_)
             | Self::SetDiskVersion(_) => OLDEST_PEER_VERSION,
+            Self::SetAnnouncedEpochs(_) => FormatVersion::V6,
             Self::SetZone(_) | Self::RemovePeer(_) => FormatVersion::V5,
         }
     }

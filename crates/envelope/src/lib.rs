@@ -23,8 +23,8 @@ pub use envelope::{
 pub use layout::UploadLayout;
 pub use relay_report::RelayReport;
 pub use relay_sync::{
-    BatchQuery, DeliveryResult, DiskVersion, RelayDirective, RelayEpochState, RelayRole, RelaySync,
-    SUCCESSOR_COUNT, SpoolReport,
+    BatchQuery, ClusterIdentity, DeliveryResult, DiskVersion, RelayDirective, RelayEpochState,
+    RelayRole, RelaySync, SUCCESSOR_COUNT, SpoolReport,
 };
 pub use response::{
     ConfigurationResponse, FEATURES_QUERY, FULL_LIST_QUERY, RelayFeatures, SUMMARY_QUERY,

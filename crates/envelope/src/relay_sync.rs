@@ -38,6 +38,34 @@ pub struct RelaySync {
     /// Whether it drains the epochs of named schedules. Release 0.3 does not.
     #[serde(default)]
     pub supports_schedules: bool,
+    /// The cluster that its spool belongs to.
+    #[serde(default)]
+    pub cluster: ClusterIdentity,
+    /// Its clock when it sent the request, which tells the epochs that it announces. 0 from release 0.4.0-dev.
+    #[serde(default)]
+    pub unix_ms: u64,
+}
+
+/// What a spool knows of its cluster. It is empty until the spool has followed a directive.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterIdentity {
+    /// The last [`RelayDirective::cluster_id`] that was present.
+    pub id: Option<u64>,
+    /// The keys of the epochs that the spool knows. They identify a cluster that has no ID yet, or has
+    /// lost it in a restore.
+    pub envelope_keys: Vec<EnvelopeKey>,
+}
+
+impl ClusterIdentity {
+    /// Returns whether `directive` is from another cluster, so that the relay must ignore all of it.
+    pub fn is_foreign(&self, directive: &RelayDirective) -> bool {
+        let has_known_key = |state: &RelayEpochState| {
+            (state.get_key()).is_some_and(|key| self.envelope_keys.contains(&key))
+        };
+        // A collector of release 0.4.0-dev answers every relay.
+        (directive.is_foreign)
+            .unwrap_or_else(|| self.id.is_some() && !directive.epochs.values().any(has_known_key))
+    }
 }
 
 impl RelaySync {
@@ -124,6 +152,13 @@ impl DiskVersion {
 /// unit: `successors` is valid only for the listed `epochs`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RelayDirective {
+    /// Identifies the cluster, once all its nodes are upgraded.
+    #[serde(default)]
+    pub cluster_id: Option<u64>,
+    /// Whether the spool belongs to another cluster. All other fields are empty then, and the cluster
+    /// has ignored the report. `None` from release 0.4.0-dev.
+    #[serde(default)]
+    pub is_foreign: Option<bool>,
     /// The version of the cluster's metadata. A lower one comes from a collector that lags.
     pub version: u64,
     /// The reported disk, with its highest version that the answering node has seen.
@@ -170,6 +205,9 @@ pub struct RelayDirective {
     /// The epochs that are not closed, and of which both copies of an envelope may be lost. One that
     /// `epochs` lacks was stopped by a recovery.
     pub incomplete_epochs: BTreeSet<Epoch>,
+    /// Those of [`SpoolReport::lost_epochs`] whose incident the cluster's operator has acknowledged.
+    #[serde(default)]
+    pub acknowledged_losses: BTreeSet<Epoch>,
 }
 
 /// A relay's membership in the cluster.
@@ -200,6 +238,16 @@ pub enum RelayEpochState {
     Closed,
 }
 
+impl RelayEpochState {
+    /// Returns `None` for a closed epoch.
+    pub fn get_key(self) -> Option<EnvelopeKey> {
+        match self {
+            Self::Open(key) | Self::Draining(key) => Some(key),
+            Self::Closed => None,
+        }
+    }
+}
+
 /// A collector's answer to a batch, in [`VERDICT_HEADER`](crate::VERDICT_HEADER). A batch without
 /// one must be sent again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -211,7 +259,8 @@ pub enum DeliveryResult {
     /// Every report that is valid at this revision is durable, but the collector cannot read whether
     /// the cluster has a later one. The relay keeps the envelopes until another batch shows that.
     Provisional(u32),
-    /// As [`RelayEpochState::Closed`], for the epoch of the batch.
+    /// The collector's cluster has closed the epoch. The verdict does not identify that cluster, so the
+    /// relay deletes nothing until a directive says the same.
     Closed,
     /// The collector has another key for the epoch, and saved nothing.
     UnknownKey,

@@ -22,7 +22,7 @@ pub(crate) struct FailureTable {
 #[derive(Clone, PartialEq)]
 pub(crate) struct Failure {
     pub cause: String,
-    /// True if the server is up, and a token or a certificate is wrong.
+    /// True if the server is up, and a token, a certificate or its cluster is wrong.
     pub is_refusal: bool,
 }
 

@@ -111,6 +111,7 @@ pub fn start_relay(
                 .spawn((gateways.clone()).run_polls(move |url| gateways.clone().poll_gateway(url)));
         }
     }
+    let mixing = (relay.mixing.as_ref()).map_or_else(Weak::new, Arc::downgrade);
     listener.register_metrics(relay_registry);
     relay_registry.register_collector(Box::new(StateMetrics(relay.clone())));
     let (url, metrics_url) = (listener.url(), metrics_listener.as_ref().map(Listener::url));
@@ -139,6 +140,7 @@ pub fn start_relay(
         url,
         metrics_url,
         gateways: GatewayList(Arc::downgrade(&gateways)),
+        peers: PeerList(mixing),
         task,
     })
 }
@@ -165,6 +167,7 @@ pub struct RunningRelay {
     url: String,
     metrics_url: Option<String>,
     gateways: GatewayList,
+    peers: PeerList,
     task: JoinHandle<Result<(), ListenerError>>,
 }
 
@@ -176,6 +179,17 @@ impl GatewayList {
     /// Replaces [`RelayConfig::gateway_urls`]. After an error, the previous list stays.
     pub fn set_urls(&self, urls: &[String]) -> Result<(), RelayError> {
         (self.0.upgrade()).map_or(Ok(()), |gateways| gateways.set_urls(urls))
+    }
+}
+
+/// The other relays of a running relay.
+#[derive(Clone, Debug)]
+pub struct PeerList(Weak<Mixing>);
+
+impl PeerList {
+    /// Forgets the relays that [`MixingConfig::peer_urls`] no longer lists.
+    pub fn retain_peers(&self, config: &MixingConfig) -> Result<(), RelayError> {
+        (self.0.upgrade()).map_or(Ok(()), |mixing| mixing.retain_peers(config))
     }
 }
 
@@ -193,6 +207,11 @@ impl RunningRelay {
     /// The collectors to which it sends.
     pub fn gateways(&self) -> &GatewayList {
         &self.gateways
+    }
+
+    /// The relays that it asks for receipts.
+    pub fn peers(&self) -> &PeerList {
+        &self.peers
     }
 
     /// Returns once shutdown was requested and the requests in progress were answered.

@@ -130,6 +130,11 @@ impl Spool {
         self.0.handle_event(Event::Configuration(configuration));
     }
 
+    /// See [`SpoolState::set_configured_peer_count`].
+    pub fn set_configured_peer_count(&self, peer_count: usize) {
+        (self.0.machine.lock().state).set_configured_peer_count(peer_count);
+    }
+
     /// See [`SpoolState::create_sync`].
     pub fn create_sync(&self) -> RelaySync {
         self.read_state(SpoolState::create_sync)

@@ -92,7 +92,8 @@ pub(crate) struct CommitNotice {
     pub disks: [DiskVersion; 2],
 }
 
-/// A message with a list of [`CommitNotice`] follows it, and then a [`PollExtension`].
+/// A message with a list of [`CommitNotice`] follows it, then a [`PollExtension`], and then its
+/// [`PollExtension::cluster_id`].
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PollResponse {
     pub status: PeerStatus,
@@ -112,6 +113,9 @@ pub(crate) struct PollExtension {
     pub unix_ms: u64,
     /// `None` if it keeps no list for the sender.
     pub list_changes: Option<ListChanges>,
+    /// The cluster that its spool belongs to. Release 0.4.0-dev ignores it and does not send it.
+    #[serde(skip)]
+    pub cluster_id: Option<u64>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -171,6 +175,7 @@ pub(crate) fn encode_poll_response(
         encode_message(response),
         encode_message(&notices),
         encode_message(extension),
+        encode_message(&extension.cluster_id),
     ];
     messages.concat().into()
 }
@@ -180,6 +185,11 @@ pub(crate) fn decode_poll_response(
 ) -> Option<(PollResponse, Vec<CommitNotice>, Option<PollExtension>)> {
     let (response, rest) = decode_message(bytes).ok()?;
     let (notices, rest) = decode_message(&rest).ok()?;
-    let extension = decode_message(&rest).ok().map(|(extension, _)| extension);
+    let extension = decode_message(&rest)
+        .ok()
+        .map(|(extension, rest)| PollExtension {
+            cluster_id: decode_message(&rest).ok().and_then(|(id, _)| id),
+            ..extension
+        });
     Some((response, notices, extension))
 }

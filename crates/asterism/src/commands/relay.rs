@@ -30,7 +30,13 @@ pub enum Arguments {
     /// Create mixing relays, for a separate operator or in an existing cluster directory.
     Init(InitArguments),
     /// Apply a new gateways.json: the collectors, their CA and the relay token.
-    Update(FileArguments),
+    Update {
+        #[command(flatten)]
+        file: FileArguments,
+        /// Apply a file that shares no collector, CA or token with the relays' present one.
+        #[arg(long)]
+        force: bool,
+    },
     /// Make clients ship with URLs whose DNS names the relays share, so that added relays get traffic.
     SetPublicUrls {
         #[command(flatten)]
@@ -160,9 +166,17 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             RelayService::load_received(&path)?.import(&target.directory)
         }
         Arguments::Init(arguments) => create_relays(&arguments),
-        Arguments::Update(FileArguments { target, path }) => {
-            RelayService::load_own(&target.directory)?;
-            Gateways::load(&path)?.update_relays(&target.directory)
+        Arguments::Update { file, force } => {
+            let directory = &file.target.directory;
+            RelayService::load_own(directory)?;
+            let gateways = Gateways::load(&file.path)?;
+            ensure!(
+                force || gateways.matches_relays(directory)?,
+                "{} appears to be of another cluster: it has none of the collectors, the CA or the \
+                 token that the relays use now. If all three have changed, add --force",
+                file.path.display()
+            );
+            gateways.update_relays(directory)
         }
         Arguments::SetPublicUrls {
             arguments: UrlArguments { service, urls },
@@ -306,6 +320,10 @@ async fn remove_relay(directory: &Path, name: &str, options: RemovalOptions) -> 
         ))?,
     }
     service.remove_relay(directory, number)?;
+    eprintln!(
+        "Copy each remaining config.toml to relays on other machines. They need no restart.\n\
+         Until a relay has its file, it delays retried uploads, because {name} may have stored them."
+    );
     service.publish(directory)
 }
 

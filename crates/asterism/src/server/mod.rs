@@ -103,7 +103,11 @@ async fn run_services(mut config: Config, shutdown: CancellationToken) -> Result
             metrics_url = relay.metrics_url(),
             "relay is listening"
         );
-        gateway_urls::follow_gateway_urls(config.path, relay.gateways().clone())?;
+        gateway_urls::follow_gateway_urls(
+            config.path,
+            relay.gateways().clone(),
+            relay.peers().clone(),
+        )?;
         relay.wait_until_stopped().await?;
     }
     Ok(())

@@ -12,7 +12,11 @@ use super::exchange::{check_confidential_urls, check_servers, load_exchanged_fil
 use super::layout;
 use super::signing_keys::ensure_signing_key;
 use super::tokens::{TokenList, TokenRole};
-use crate::files::{write_json_file, write_private_file};
+use crate::config::Config;
+use crate::files::{read_file, write_json_file, write_private_file};
+use crate::input::read_toml;
+
+const PEM_END_LINE: &str = "-----END CERTIFICATE-----";
 
 /// How relays reach the collectors. Its only secret is `token`.
 #[derive(Serialize, Deserialize)]
@@ -68,6 +72,27 @@ impl Gateways {
         }
         let path = relay_directory.join(layout::RELAY_TOKENS_FILE);
         write_private_file(&path, &format!("{}\n", self.token))
+    }
+
+    /// Returns whether a relay of `directory` already has one of these collectors, this token, or a
+    /// certificate of this CA. Each command of the cluster's operator changes only one of them.
+    pub fn matches_relays(&self, directory: &Path) -> Result<bool> {
+        let pem = self.ca_certificate.as_deref().unwrap_or_default();
+        let certificates = Vec::from_iter(pem.split_inclusive(PEM_END_LINE).map(str::trim));
+        for relay_directory in layout::list_relay_directories(directory)? {
+            let config: Config = read_toml(&relay_directory.join(layout::CONFIG_FILE))?;
+            // The update replaces a file that is missing.
+            let [tokens, known_pem] = [layout::RELAY_TOKENS_FILE, layout::CA_FILE]
+                .map(|name| read_file(&relay_directory.join(name)).unwrap_or_default());
+            let mut urls = config.relay.iter().flat_map(|relay| &relay.gateway_urls);
+            if urls.any(|url| self.urls.contains(url))
+                || tokens.lines().any(|token| token == self.token)
+                || (certificates.iter()).any(|text| !text.is_empty() && known_pem.contains(text))
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Updates every relay of `directory`, and tells the operator what remains to do.

@@ -19,6 +19,34 @@ async fn node_refuses_the_data_directory_of_another_cluster() {
 }
 
 #[tokio::test]
+async fn gateways_of_another_cluster_need_force() {
+    let (directory, other_directory) = (TestDirectory::new(), TestDirectory::new());
+    directory.initialize_cluster("--tls --nodes 1").await;
+    other_directory.initialize_cluster("--tls --nodes 1").await;
+    let mut documents = Vec::<Value>::new();
+    for source in [&directory, &other_directory] {
+        source.run_command("relay export").await;
+        documents.push(serde_json::from_str(&source.read_file("gateways.json")).unwrap());
+    }
+    documents[1]["urls"] = json!(["https://staging.invalid:7400"]);
+    let line = "relay update received.json";
+    directory.write_file("received.json", &documents[1].to_string());
+    let expected_tokens = directory.read_file("relay-1/relay.tokens");
+    directory.assert_failure(line, "another cluster").await;
+    assert_eq!(directory.read_file("relay-1/relay.tokens"), expected_tokens);
+    // One unchanged field suffices.
+    for key in ["urls", "ca_certificate", "token"] {
+        let mut document = documents[1].clone();
+        document[key] = documents[0][key].clone();
+        directory.write_file("changed.json", &document.to_string());
+        directory.run_command("relay update changed.json").await;
+        directory.run_command("relay update gateways.json").await;
+    }
+    directory.run_command(&format!("{line} --force")).await;
+    assert_ne!(directory.read_file("relay-1/relay.tokens"), expected_tokens);
+}
+
+#[tokio::test]
 async fn invalid_file_changes_nothing_and_a_byte_order_mark_is_accepted() {
     let directory = TestDirectory::new();
     directory.initialize_cluster("--tls --nodes 1").await;

@@ -118,6 +118,9 @@ pub(crate) struct Metadata {
     pub named_seed_generations: BTreeMap<ScheduleId, u32>,
     #[serde(default, with = "asterism_storage::since_v5")]
     pub gap_check: GapCheck,
+    /// See [`asterism_envelope::RelayDirective::cluster_id`].
+    #[serde(default, with = "asterism_storage::since_v6")]
+    relay_cluster_id: Option<u64>,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -270,6 +273,7 @@ impl Metadata {
             expired_below: EpochVector::default(),
             named_seed_generations: BTreeMap::new(),
             gap_check: GapCheck::default(),
+            relay_cluster_id: None,
             cluster_version: FormatVersion::CURRENT,
             seed_generation: 0,
             incidents: Vec::new(),

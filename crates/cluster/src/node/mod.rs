@@ -249,8 +249,11 @@ impl Node {
                         self.relay_versions.get_version(sync.spool.disk_id);
                 }
                 reply(directive);
-                self.relay_versions.record_sync(&sync);
-                self.health.report_relay_sync(*sync, now.monotonic_ms);
+                let metadata = self.sync.metadata();
+                if metadata.is_none_or(|metadata| !metadata.is_foreign_relay(&sync)) {
+                    self.relay_versions.record_sync(&sync);
+                    self.health.report_relay_sync(*sync, now.monotonic_ms);
+                }
             }
             Event::ReportRandomness(documents) => {
                 if self

@@ -67,6 +67,13 @@ impl Mixing {
         })
     }
 
+    /// Stops waiting for the relays that have left `peer_urls` when it looks up a receipt.
+    pub fn retain_peers(&self, config: &MixingConfig) -> Result<(), RelayError> {
+        let peer_count = self.environment.peers.retain_urls(config)?;
+        self.spool.set_configured_peer_count(peer_count);
+        Ok(())
+    }
+
     pub fn serve_health(&self) -> Result<Response, Problem> {
         self.check_health().map_err(build_unavailable)?;
         Ok(build_response("text/plain", "ok\n"))

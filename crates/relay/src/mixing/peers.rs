@@ -39,7 +39,7 @@ pub(crate) struct Peers {
     pub own_name: String,
     /// The name and the URL of this relay.
     sender_headers: HeaderMap,
-    base_urls: Vec<String>,
+    base_urls: Mutex<Vec<String>>,
     connections: Arc<ConnectionPool>,
     tokens: TokenFile,
     urls_by_name: Mutex<BTreeMap<String, String>>,
@@ -49,10 +49,7 @@ pub(crate) struct Peers {
 impl Peers {
     pub fn new(config: &MixingConfig) -> Result<Self, RelayError> {
         let tokens = watch_token_file(&config.peer_token_path).map_err(RelayError::PeerToken)?;
-        let base_urls = config.peer_urls.iter().map(|url| parse_base_url(url));
-        let base_urls: Vec<_> = base_urls
-            .collect::<Result<_, _>>()
-            .map_err(RelayError::Peer)?;
+        let base_urls = parse_peer_urls(config)?;
         let urls = Vec::from_iter(base_urls.iter().flat_map(|url| url.parse()));
         let connections = ConnectionPool::new(
             &urls,
@@ -72,7 +69,7 @@ impl Peers {
         Ok(Self {
             own_name: config.name.clone(),
             sender_headers,
-            base_urls,
+            base_urls: base_urls.into(),
             connections: Arc::new(connections.map_err(RelayError::Peer)?),
             tokens,
             urls_by_name: Mutex::default(),
@@ -82,7 +79,15 @@ impl Peers {
 
     /// Returns the number of relays in the configuration, this one included.
     pub fn count_relays(&self) -> u8 {
-        u8::try_from(self.base_urls.len() + 1).unwrap_or(u8::MAX)
+        u8::try_from(self.base_urls.lock().len() + 1).unwrap_or(u8::MAX)
+    }
+
+    /// Forgets the URLs that `config` no longer has, and returns the number of the others. An added
+    /// relay need not run yet, and sends its own URL once it does.
+    pub fn retain_urls(&self, config: &MixingConfig) -> Result<usize, RelayError> {
+        let (urls, mut base_urls) = (parse_peer_urls(config)?, self.base_urls.lock());
+        base_urls.retain(|url| urls.contains(url));
+        Ok(base_urls.len())
     }
 
     /// Returns the answer of the spool of the relay `name` to the concatenation of `message`.
@@ -129,8 +134,8 @@ impl Peers {
             if let Some(url) = known_urls.get(name) {
                 return Ok(url.clone());
             }
-            let urls = self.base_urls.iter();
-            let unknown_urls = urls.filter(|&url| known_urls.values().all(|known| known != url));
+            let urls = self.base_urls.lock().clone().into_iter();
+            let unknown_urls = urls.filter(|url| known_urls.values().all(|known| known != url));
             FuturesUnordered::from_iter(unknown_urls.map(|url| self.fetch_name(url)))
         };
         let mut failure = Failure::from(io::Error::other("no relay in peer_urls has this name"));
@@ -143,12 +148,12 @@ impl Peers {
         Err(failure)
     }
 
-    async fn fetch_name(&self, url: &str) -> Result<(), Failure> {
+    async fn fetch_name(&self, url: String) -> Result<(), Failure> {
         let response =
-            (self.connections).post_request(url, NAME_PATH, self.build_headers(), Vec::new());
+            (self.connections).post_request(&url, NAME_PATH, self.build_headers(), Vec::new());
         let response = tokio::time::timeout(POLL_TIMEOUT, response).await??;
         let name = check_status(response.into()).await?.text().await?;
-        self.urls_by_name.lock().insert(name, url.into());
+        self.urls_by_name.lock().insert(name, url);
         Ok(())
     }
 
@@ -162,6 +167,11 @@ impl Peers {
         );
         headers
     }
+}
+
+fn parse_peer_urls(config: &MixingConfig) -> Result<Vec<String>, RelayError> {
+    let urls = config.peer_urls.iter().map(|url| parse_base_url(url));
+    urls.collect::<Result<_, _>>().map_err(RelayError::Peer)
 }
 
 /// Reads the body of a request from [`Peers::call_peer`].

@@ -11,6 +11,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use super::Mixing;
+use super::configuration_store::read_clocks;
 use crate::failures::{Failure, check_status};
 use crate::gateways::{POLL_INTERVAL, POLL_TIMEOUT};
 
@@ -20,6 +21,8 @@ const MAX_DIRECTIVE_BYTES: usize = 1 << 20;
 /// A shorter condition is normal, as at the start of an epoch or during an election.
 const MIN_CONDITION_DURATION: Duration = Duration::from_secs(3);
 const MAX_TEXT_LENGTH: usize = 400;
+const FOREIGN_CLUSTER_CAUSE: &str = "the collector is of another cluster than the relay's data \
+    directory; apply the right gateways.json, or delete that directory to serve a new cluster";
 
 /// Since when each reported condition has held.
 #[derive(Default)]
@@ -55,7 +58,10 @@ impl Mixing {
     /// Polls early if the state has changed, or clients wait for a configuration.
     async fn poll_gateway(self: Arc<Self>, url: String, mut syncs: watch::Receiver<RelaySync>) {
         loop {
-            let sync = syncs.borrow_and_update().clone();
+            let sync = RelaySync {
+                unix_ms: read_clocks().unix_ms,
+                ..syncs.borrow_and_update().clone()
+            };
             let exchange = self.exchange_state(&url, &sync);
             self.environment
                 .gateways
@@ -77,6 +83,12 @@ impl Mixing {
         let response = check_status(request.json(sync).timeout(POLL_TIMEOUT).send().await?).await?;
         let body = read_body(reqwest::Body::from(response), MAX_DIRECTIVE_BYTES).await?;
         let directive: RelayDirective = serde_json::from_slice(&body)?;
+        if sync.cluster.is_foreign(&directive) {
+            return Err(Failure {
+                cause: FOREIGN_CLUSTER_CAUSE.into(),
+                is_refusal: true,
+            });
+        }
         {
             let mut state = self.committed_state.lock();
             *state = (*state).max(Some((directive.version, directive.is_synchronized)));

@@ -56,6 +56,13 @@ pub(crate) struct Record {
     /// The schedules besides `schedule`.
     #[serde(skip)]
     pub named_schedules: BTreeMap<ScheduleId, Schedule>,
+    /// See [`asterism_envelope::ClusterIdentity::id`].
+    #[serde(skip)]
+    pub cluster_id: Option<u64>,
+    /// The neighbors that ran until a start of this relay, and have yet to restore the copies that it
+    /// may have lost.
+    #[serde(skip)]
+    pub unrestored_peers: BTreeSet<String>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,6 +87,10 @@ struct Trailer {
     recent_start_count: u8,
     #[serde(deserialize_with = "deserialize_or_default")]
     named_schedules: BTreeMap<ScheduleId, Schedule>,
+    #[serde(deserialize_with = "deserialize_or_default")]
+    cluster_id: Option<u64>,
+    #[serde(deserialize_with = "deserialize_or_default")]
+    unrestored_peers: BTreeSet<String>,
 }
 
 /// The counts that change too often to be saved at once.
@@ -129,9 +140,15 @@ pub(crate) struct EpochRecord {
     pub is_closed: bool,
     /// Whether the cluster has recorded that both copies of an envelope may be lost.
     pub is_incomplete: bool,
-    /// The number of reports that must still say that the close has deleted envelopes of release 0.2.
-    /// The cluster did not know their relay, so it did not wait for them.
-    pub loss_report_count: u8,
+    /// Whether the close has deleted envelopes of release 0.2, until the cluster acknowledges that. The
+    /// cluster did not know their relay, so it did not wait for them.
+    #[serde(deserialize_with = "deserialize_flag")]
+    pub has_unacknowledged_loss: bool,
+}
+
+/// Releases up to 0.4.0-dev have stored a count in this byte.
+fn deserialize_flag<'de, D: Deserializer<'de>>(input: D) -> Result<bool, D::Error> {
+    u8::deserialize(input).map(|count| count > 0)
 }
 
 /// The attributes of a data directory that a restore from a backup or a snapshot changes.
@@ -181,6 +198,8 @@ impl Record {
         record.checked_version = trailer.checked_version.unwrap_or(record.disk.version);
         record.erased_journals = trailer.erased_journals;
         record.named_schedules = trailer.named_schedules;
+        record.cluster_id = trailer.cluster_id;
+        record.unrestored_peers = trailer.unrestored_peers;
         record.first_erasure_version = trailer.first_erasure_version;
         record.recent_start_count = trailer.recent_start_count;
         if disk.get_file_status(Path::new(LIST_MARKER_NAME)).is_err() {
@@ -195,7 +214,10 @@ impl Record {
         let (_total_count, counts): (u64, BTreeMap<Epoch, u64>) =
             read_or_default(disk, LOSSES_FILE_NAME, LOSSES_FORMAT_VERSION)?;
         for epoch in counts.into_keys() {
-            self.epochs.entry(epoch).or_default().loss_report_count = u8::MAX;
+            self.epochs
+                .entry(epoch)
+                .or_default()
+                .has_unacknowledged_loss = true;
         }
         Ok(())
     }
@@ -211,6 +233,8 @@ impl Record {
             checked_version: Some(self.checked_version),
             erased_journals: self.erased_journals.clone(),
             named_schedules: self.named_schedules.clone(),
+            cluster_id: self.cluster_id,
+            unrestored_peers: self.unrestored_peers.clone(),
             first_erasure_version: self.first_erasure_version,
             recent_start_count: self.recent_start_count,
         };
@@ -256,6 +280,14 @@ mod tests {
     use asterism_storage::OsDisk;
 
     use super::*;
+
+    #[test]
+    fn loss_that_release_0_4_0_dev_has_counted_is_unacknowledged() {
+        for (count, expected) in [(0, false), (1, true), (u8::MAX, true)] {
+            let record: EpochRecord = postcard::from_bytes(&[0, 0, 0, 1, 0, count]).unwrap();
+            assert_eq!(record.has_unacknowledged_loss, expected);
+        }
+    }
 
     #[test]
     fn mount_that_release_0_3_has_recorded_is_the_same_origin() {

@@ -126,9 +126,6 @@ impl Sender {
         else {
             return;
         };
-        if result == Some(DeliveryResult::Closed) {
-            context.record.epochs.entry(epoch).or_default().is_closed = true;
-        }
         if !is_committed {
             return self.window.record_failure(transmission, now_ms);
         }

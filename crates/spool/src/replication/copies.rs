@@ -11,7 +11,7 @@ use crate::data::segment::{SkipPolicy, read_trim_mark};
 use crate::data::{FileDecoder, FileId, FilePrefix, Layout, ReadError, ReplicationOutput};
 use crate::message::{NEEDS_PAGES, encode_message};
 use crate::state::context::Context;
-use crate::state::files::FileState;
+use crate::state::files::{DiscardReason, FileState};
 use crate::state::lease::Ownership;
 use crate::{MAX_PEER_REQUEST_BYTES, PeerError, Refusal};
 
@@ -158,7 +158,9 @@ pub(super) fn finish_write(
     file.is_locked = false;
     if let Err(error) = result {
         match file.state {
-            FileState::Creating => context.files.discard_file(prefix.id),
+            FileState::Creating => context
+                .files
+                .discard_file(prefix.id, DiscardReason::Unwritten),
             // After a failed fsync, a later one proves nothing.
             FileState::Open => file.state = FileState::Complete,
             _ => {}

@@ -22,7 +22,7 @@ use crate::data::segment::SkipPolicy;
 use crate::data::{Batches, FileId, FilePrefix, FileRange, Pool, ReadError, ReplicationOutput};
 use crate::message::Operation;
 use crate::state::context::Context;
-use crate::state::files::{File, FileState};
+use crate::state::files::{DiscardReason, File, FileState};
 use crate::state::lease::Ownership;
 use crate::state::merge::merge_windows;
 
@@ -214,7 +214,9 @@ impl Mixer {
             Ok(segment) if segment.header.count_envelopes() == Some(0) => {
                 for input in &mix.inputs {
                     match context.files[input.id].state {
-                        FileState::Damaged => context.files.discard_file(input.id),
+                        FileState::Damaged => {
+                            context.files.discard_file(input.id, DiscardReason::Damaged)
+                        }
                         _ => context
                             .files
                             .release_prefix(input.to_prefix(), context.now_ms()),
@@ -304,7 +306,7 @@ impl Mixer {
         let mix = self.end_mix(context, id);
         for input in &mix.inputs {
             if context.files[input.id].state == FileState::Damaged {
-                context.files.discard_file(input.id);
+                context.files.discard_file(input.id, DiscardReason::Damaged);
             }
         }
         let size_bytes = mix.pages.len() as u64;
@@ -317,7 +319,7 @@ impl Mixer {
     /// A successor may have the segment, so only the next polls can tell who forwards the inputs.
     fn abandon_segment(&mut self, context: &mut Context, id: FileId) {
         let (replicas, now_ms) = (context.files[id].replicas.clone(), context.now_ms());
-        context.files.discard_file(id);
+        context.files.discard_file(id, DiscardReason::Unwritten);
         for input in self.end_mix(context, id).inputs {
             let file = &mut context.files[input.id];
             file.ownership = Ownership::Backup;

@@ -14,7 +14,7 @@ use crate::data::segment::read_segment;
 use crate::data::{FileId, ReadError, ReplicationOutput};
 use crate::message::Operation;
 use crate::state::context::Context;
-use crate::state::files::{DISCARD_DELAY_MS, File, FileState};
+use crate::state::files::{DISCARD_DELAY_MS, DiscardReason, File, FileState};
 use crate::state::lease::Ownership;
 use crate::state::peers::{OWN_INDEX, Peers};
 
@@ -81,7 +81,7 @@ impl Repair {
                     .or_default()
                     .missing_ids
                     .push(id),
-                Change::Discard => context.files.discard_file(id),
+                Change::Discard => context.files.discard_file(id, DiscardReason::Surplus),
             }
         }
         for (&peer_index, receiver) in &mut self.receivers {

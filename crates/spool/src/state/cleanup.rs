@@ -6,7 +6,7 @@ use asterism_envelope::RelayRole;
 
 use super::checkpoint::Checkpoint;
 use super::context::Context;
-use super::files::{File, FileState};
+use super::files::{DiscardReason, File, FileState};
 use crate::data::directory::{erase_spool_file, ignore_missing_directory, sync_directory};
 use crate::data::record::Record;
 use crate::data::segment::{BLOCK_SIZE_BYTES, trim_segment};
@@ -31,18 +31,23 @@ pub(super) fn discard_finished_files(context: &mut Context) {
         membership.is_synchronized && membership.role != RelayRole::Joining
     });
     for (&epoch, record) in &mut context.record.epochs {
-        let files = context.files.iterate_epoch(epoch).filter(|(_, file)| {
-            let is_redundant = file.count_pending() == 0
-                || (file.state == FileState::Damaged && is_restored && !record.is_incomplete);
-            file.state != FileState::Obsolete
-                && (record.is_closed || (!file.is_locked && is_redundant))
+        let files = context.files.iterate_epoch(epoch).filter_map(|(id, file)| {
+            let reason = match file.state {
+                FileState::Obsolete => return None,
+                _ if record.is_closed => DiscardReason::Closed(*record),
+                _ if file.is_locked => return None,
+                _ if file.count_pending() == 0 => DiscardReason::Released,
+                FileState::Damaged if is_restored && !record.is_incomplete => {
+                    DiscardReason::Damaged
+                }
+                _ => return None,
+            };
+            Some((id, reason))
         });
-        for id in Vec::from_iter(files.map(|(id, _)| id)) {
+        for (id, reason) in Vec::from_iter(files) {
             let file = &context.files[id];
-            if file.replicas.is_empty() && file.count_pending() > 0 {
-                record.loss_report_count = u8::MAX;
-            }
-            context.files.discard_file(id);
+            record.has_unacknowledged_loss |= file.replicas.is_empty() && file.count_pending() > 0;
+            context.files.discard_file(id, reason);
         }
     }
 }

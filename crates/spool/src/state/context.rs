@@ -302,6 +302,7 @@ impl Context {
         (self.record.is_synchronized, self.record.membership) = (false, None);
         self.record.outage_ids.clear();
         self.record.unwitnessed_versions.clear();
+        self.record.unrestored_peers.clear();
         self.unchecked_start = None;
     }
 

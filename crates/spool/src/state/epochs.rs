@@ -1,10 +1,11 @@
 //! The lifecycle of an epoch on one relay: admitted, past the cutoff, refused, and closed.
 //!
 //! The relay's own clock ends admission and shortens waits, so a collector can do neither. Only the
-//! cluster closes an epoch, so no clock can delete an envelope.
+//! spool's own cluster closes an epoch, so neither a clock nor another cluster can delete an envelope.
 
 use asterism_envelope::{
-    BatchQuery, EnvelopeKey, EpochConfiguration, RelayDirective, RelayEpochState, RelayRole,
+    BatchQuery, ClusterIdentity, EnvelopeKey, EpochConfiguration, RelayDirective, RelayEpochState,
+    RelayRole,
 };
 use asterism_protocol::{Epoch, EpochSchedule, Schedule};
 use rand::RngExt;
@@ -70,11 +71,20 @@ impl Record {
         }
     }
 
+    pub fn describe_cluster(&self) -> ClusterIdentity {
+        let keys = (self.epochs.values()).filter_map(|record| record.get_cluster_key());
+        ClusterIdentity {
+            id: self.cluster_id,
+            envelope_keys: keys.collect(),
+        }
+    }
+
     pub fn apply_directive(&mut self, directive: RelayDirective, rng: &mut StdRng) {
-        for record in self.epochs.values_mut() {
+        self.cluster_id = directive.cluster_id.or(self.cluster_id);
+        for (epoch, record) in &mut self.epochs {
             record.cluster_state = None;
             record.is_incomplete &= record.is_closed;
-            record.loss_report_count = record.loss_report_count.saturating_sub(1);
+            record.has_unacknowledged_loss &= !directive.acknowledged_losses.contains(epoch);
         }
         for (epoch, state) in directive.epochs {
             let record = self.epochs.entry(epoch).or_default();
@@ -128,7 +138,7 @@ impl Record {
             let is_past_cutoff =
                 |schedule| unix_ms >= Deadlines::new(settings, &schedule, epoch).cutoff_ms;
             record.is_refused |= record.is_draining() && schedule.is_none_or(is_past_cutoff);
-            !is_over || has_files(epoch) || record.loss_report_count > 0 || record.is_stopped()
+            !is_over || has_files(epoch) || record.has_unacknowledged_loss || record.is_stopped()
         });
     }
 
@@ -227,9 +237,6 @@ impl EpochRecord {
     }
 
     pub fn get_cluster_key(&self) -> Option<EnvelopeKey> {
-        match self.cluster_state? {
-            RelayEpochState::Open(key) | RelayEpochState::Draining(key) => Some(key),
-            RelayEpochState::Closed => None,
-        }
+        self.cluster_state?.get_key()
     }
 }

@@ -6,7 +6,7 @@ use asterism_protocol::Epoch;
 
 use super::lease::Ownership;
 use super::peers::Peers;
-use crate::data::record::{FileDetails, Progress};
+use crate::data::record::{EpochRecord, FileDetails, Progress};
 use crate::data::{FileId, FilePrefix, FileRange};
 use crate::message::FileStatus;
 use crate::window::Window;
@@ -93,6 +93,23 @@ pub(crate) enum FileState {
     Damaged,
     /// It waits for its erasure.
     Obsolete,
+}
+
+/// Why the erasure of a file loses no confirmed envelope, or only those of a reported loss.
+#[derive(Clone, Copy)]
+pub(crate) enum DiscardReason {
+    /// All its envelopes are released.
+    Released,
+    /// A segment on this disk has its envelopes up to `end_index`.
+    Replaced { end_index: u32 },
+    /// Two peers hold it.
+    Surplus,
+    /// It never became durable here, so nothing relies on it.
+    Unwritten,
+    /// The relay has reported a new disk because of its damage.
+    Damaged,
+    /// The spool's own cluster has closed its epoch, and so has the envelopes or has marked the epoch.
+    Closed(EpochRecord),
 }
 
 /// What one peer holds of a file.
@@ -344,7 +361,8 @@ impl Files {
                 file.state == FileState::Open && file.is_locked,
             );
             if file.envelope_count <= input.indexes.end && !is_growing {
-                self.discard_file(input.id);
+                let end_index = input.indexes.end;
+                self.discard_file(input.id, DiscardReason::Replaced { end_index });
                 self[id].stored_ms = self[id].stored_ms.min(stored_ms);
             }
         }
@@ -423,8 +441,28 @@ impl Files {
         }
     }
 
-    /// Schedules the erasure of a file, without releasing anything.
-    pub fn discard_file(&mut self, id: FileId) {
+    /// Schedules the erasure of a file, without releasing anything. No other function does.
+    ///
+    /// # Panics
+    ///
+    /// If `reason` does not hold.
+    pub fn discard_file(&mut self, id: FileId, reason: DiscardReason) {
+        let file = &self[id];
+        let is_copy = |view: &&View| file.is_held_by(view.peer_index) == Some(true);
+        let is_justified = match reason {
+            DiscardReason::Released => file.count_pending() == 0,
+            DiscardReason::Replaced { end_index } => file.envelope_count <= end_index,
+            DiscardReason::Surplus => file.views.iter().filter(is_copy).count() >= 2,
+            DiscardReason::Unwritten => file.state == FileState::Creating,
+            DiscardReason::Damaged => file.state == FileState::Damaged,
+            DiscardReason::Closed(epoch) => epoch.is_closed,
+        };
+        assert!(
+            is_justified || file.state == FileState::Obsolete,
+            "spool file {id} in state {:?} still has {} envelopes to deliver",
+            file.state,
+            file.count_pending()
+        );
         (self[id].state, self[id].ownership) = (FileState::Obsolete, Ownership::Backup);
         self.take_inputs(id);
     }

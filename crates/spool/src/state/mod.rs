@@ -135,6 +135,11 @@ impl SpoolState {
         }
     }
 
+    /// Replaces [`SpoolSettings::configured_peer_count`].
+    pub fn set_configured_peer_count(&mut self, peer_count: usize) {
+        self.context.settings.configured_peer_count = peer_count;
+    }
+
     /// Takes the next action.
     pub fn poll_action(&mut self) -> Option<Action> {
         self.context.actions.pop_front()
@@ -271,6 +276,9 @@ impl SpoolState {
 
     fn handle_directive(&mut self, mut directive: RelayDirective, requested_ms: i64) {
         let (now_ms, context) = (self.context.now_ms(), &mut self.context);
+        if context.record.describe_cluster().is_foreign(&directive) {
+            return;
+        }
         let idle_times_ms = std::mem::take(&mut directive.peer_idle_ms);
         let intact_disk_ids = std::mem::take(&mut directive.intact_peer_disk_ids);
         context.lease = Some(ClusterLease::renew(

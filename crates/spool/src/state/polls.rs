@@ -99,7 +99,11 @@ impl Polls {
         mut files: FileStatuses,
         answer: Option<Bytes>,
     ) {
-        let answer = answer.as_ref().and_then(decode_poll_response);
+        // A relay of another cluster would deliver the copies there, and release them here.
+        let answer = (answer.as_ref().and_then(decode_poll_response)).filter(|(.., extension)| {
+            let peer_id = extension.as_ref().and_then(|each| each.cluster_id);
+            (peer_id.zip(context.record.cluster_id)).is_none_or(|(id, own_id)| id == own_id)
+        });
         let peer = &mut context.peers[peer_index];
         peer.next_poll_ms = Some(sent_ms + context.settings.get_poll_interval_ms());
         peer.is_responsive = Some(answer.is_some());
@@ -133,6 +137,7 @@ fn encode_answer(
         confirmation_ms,
         unix_ms: context.now.unix_ms,
         list_changes,
+        cluster_id: context.record.cluster_id,
     };
     encode_poll_response(response, &notices, &extension)
 }

@@ -84,7 +84,7 @@ impl SpoolState {
         self.summary.is_caught_up
     }
 
-    /// Returns the request for the collectors, without the relay's `report` and `zone`.
+    /// Returns the request for the collectors, without the relay's `report`, `zone` and `unix_ms`.
     pub fn create_sync(&self, now: Now) -> RelaySync {
         let membership = self.context.record.membership.as_ref();
         RelaySync {
@@ -93,6 +93,7 @@ impl SpoolState {
             directive_peers: Vec::from_iter(membership.iter().flat_map(|each| each.peers.clone())),
             checked_disk_version: self.checkpoint.get_checked_version(),
             unused_peers: self.list_unused_peers(),
+            cluster: self.context.record.describe_cluster(),
             ..RelaySync::default()
         }
     }
@@ -120,6 +121,7 @@ impl SpoolState {
             .map(|schedule| schedule.epoch_at(now.unix_ms));
         let has_envelopes =
             |epoch, record: EpochRecord| files.has_envelopes(epoch) && !record.has_unknown_key();
+        let is_witnessed = witnesses::have_neighbors_restored_copies(&self.context);
         SpoolReport {
             disk_id: record.disk.disk_id,
             disk_version: self.context.saved_disk_version,
@@ -127,7 +129,8 @@ impl SpoolState {
                 && saved_record.disk.disk_id == record.disk.disk_id,
             outage_ids: saved_record.outage_ids.clone(),
             drained_epochs: self.select_epochs(|epoch, record| {
-                record.is_draining()
+                is_witnessed
+                    && record.is_draining()
                     && (record.is_refused || record.is_closed)
                     && record == saved_record.get_epoch(epoch)
                     && !has_envelopes(epoch, record)
@@ -140,7 +143,7 @@ impl SpoolState {
             lost_epochs: self.list_lost_epochs(),
             is_removed: matches!(record.get_role(), RelayRole::Leaving | RelayRole::Removed),
             has_handed_over: self.context.has_handed_over_files()
-                && self.context.unchecked_start.is_none()
+                && is_witnessed
                 && self.context.receipts.stored_epochs.is_empty(),
             copy_holders: self.find_copy_holders(),
             is_forwarding: self.context.is_forwarding,
@@ -259,6 +262,7 @@ impl SpoolState {
         let (peers, mut files) = (&self.context.peers, self.context.files.iter());
         let is_replicated = polls::is_ready(&self.context)
             && self.context.unchecked_start.is_none()
+            && !witnesses::lacks_witness(&self.context)
             && self.summary.peer_indexes == peers.neighbors()
             && !files.any(|(id, file)| {
                 file.stored_ms <= self.summary.peers_changed_ms && self.context.needs_copy(id, file)
@@ -280,7 +284,7 @@ impl SpoolState {
         // A client that got the replaced key here may upload to a relay that has the new one. That
         // relay confirms envelopes which no collector can open, so none need be stored here.
         self.select_epochs(|_, record| {
-            record.loss_report_count > 0 || (!record.is_closed && record.has_unknown_key())
+            record.has_unacknowledged_loss || (!record.is_closed && record.has_unknown_key())
         })
     }
 

@@ -3,6 +3,9 @@
 //! Any start may be from a snapshot. If only one neighbor was running, it has the only copies of the
 //! later uploads. It stays in `Record::unwitnessed_versions` until it answers with the same disk, or
 //! until it or a collector knows the version of that start.
+//!
+//! A third server misses the uploads of a time without contact, so its version is no proof. The relay
+//! therefore drains no epoch while a neighbor that may have such uploads is only down.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -42,7 +45,17 @@ pub(crate) fn record_start(context: &mut Context, known_outage_ids: BTreeSet<u32
         peer_disks: record.peer_disks.clone(),
         known_outage_ids,
     });
+    let Context { record, peers, .. } = context;
+    let names = peers.iterate_neighbors().map(|peer| peer.name.clone());
+    (record.unrestored_peers).extend(names.filter(|name| !record.outage_ids.contains_key(name)));
     require_witness(context, &context.record.outage_ids.clone());
+}
+
+/// Returns false while a neighbor may have the only copy of uploads that a rollback has removed here.
+pub(crate) fn have_neighbors_restored_copies(context: &Context) -> bool {
+    context.unchecked_start.is_none()
+        && context.record.unrestored_peers.is_empty()
+        && context.record.unwitnessed_versions.is_empty()
 }
 
 /// Requires a witness of the start if exactly one neighbor is not in `outage_ids`.
@@ -85,10 +98,15 @@ pub(crate) fn handle_directive(
         require_witness(context, &outage_ids);
     }
     context.unchecked_start = None;
+    (context.record.unrestored_peers).retain(|name| membership.peers.contains(name));
     let disk_id = context.record.disk.disk_id;
+    let directive = context.directive.as_ref();
     (context.record.unwitnessed_versions).retain(|name, &mut version| {
         let disk = DiskVersion { disk_id, version };
-        membership.peers.contains(name) && !is_witness(known_disk, disk, MAX_COLLECTOR_VERSION_LAG)
+        // A neighbor that has left without force has delivered its files, or handed them over.
+        (membership.peers.contains(name)
+            || directive.is_none_or(|each| each.removed_peers.contains(name)))
+            && !is_witness(known_disk, disk, MAX_COLLECTOR_VERSION_LAG)
     });
 }
 
@@ -111,6 +129,10 @@ pub(crate) fn handle_response(context: &mut Context, peer_index: usize, response
     let (record, name) = (&mut context.record, &context.peers[peer_index].name);
     let (disk_id, peer_disk) = (record.disk.disk_id, response.status.disk);
     let known_disk = record.peer_disks.get(name).copied();
+    // By now this disk may have passed the version that the neighbor knows, so only its files can tell.
+    if response.replicated_instance_id == Some(context.instance_id) {
+        record.unrestored_peers.remove(name);
+    }
     let is_confirmed = |version| {
         known_disk.is_some_and(|disk| disk.disk_id == peer_disk.disk_id)
             || is_witness(
@@ -172,15 +194,21 @@ fn have_collectors_answered(context: &Context) -> bool {
     (context.lease).is_some_and(|lease| lease.renewed_ms - lease.start_ms >= WITNESS_TIMEOUT_MS)
 }
 
-/// Returns whether the only neighbor that could witness a start has returned with another disk.
+/// Returns whether the only neighbor that could witness a start has returned with another disk, or
+/// was removed by force.
 pub(crate) fn lacks_witness(context: &Context) -> bool {
     let Context { record, peers, .. } = context;
-    peers.iterate_neighbors().any(|peer| {
-        let known_id = record.peer_disks.get(&peer.name).map(|disk| disk.disk_id);
-        record.unwitnessed_versions.contains_key(&peer.name)
-            && peer.status.is_ready
-            && known_id != Some(peer.status.disk.disk_id)
-    })
+    let mut removed_names = context
+        .directive
+        .iter()
+        .flat_map(|each| &each.removed_peers);
+    removed_names.any(|name| record.unwitnessed_versions.contains_key(name))
+        || peers.iterate_neighbors().any(|peer| {
+            let known_id = record.peer_disks.get(&peer.name).map(|disk| disk.disk_id);
+            record.unwitnessed_versions.contains_key(&peer.name)
+                && peer.status.is_ready
+                && known_id != Some(peer.status.disk.disk_id)
+        })
 }
 
 /// Counts such a disk as old once every running collector has had the time to answer.

@@ -202,13 +202,15 @@ fn handover_waits_only_while_the_receipts_cannot_be_erased() {
 }
 
 #[test]
-fn closed_verdict_on_a_batch_deletes_before_a_directive_says_so() {
+fn closed_verdict_on_a_batch_deletes_only_once_a_directive_says_so() {
     let mut world = World::start();
     world.send_uploads(0, 0..10);
     world.version = 0;
     world.epochs.insert(EPOCH, RelayEpochState::Closed);
     world.run_for(DELAY_MS / 2);
-    assert_eq!(world.count_files(), 0);
+    assert_eq!(world.count_files(), 2);
+    world.version = 1;
+    world.wait_until(2000, |world| world.count_files() == 0);
 }
 
 #[test]

@@ -191,7 +191,12 @@ fn write_fixture() {
 #[test]
 fn spool_since_release_0_3_is_delivered_whole_and_remembers_its_receipts() {
     // Before 0.4, the uploads of the fixtures had no length prefixes.
-    for (release, length_prefix) in [("0.3.0", &[][..]), ("0.3.1", &[]), ("0.4.0", &[0, 128])] {
+    for (release, length_prefix) in [
+        ("0.3.0", &[][..]),
+        ("0.3.1", &[]),
+        ("0.4.0-dev", &[0, 128]),
+        ("0.4.0", &[0, 128]),
+    ] {
         let frame_envelope =
             |index| [length_prefix, &crate::harness::build_envelope((0, index))].concat();
         let upload = asterism_envelope::Upload {
@@ -248,8 +253,11 @@ fn envelopes_of_release_0_2_that_the_close_did_not_await_are_a_loss() {
         (world.get_report(0).lost_epochs, world.count_files()),
         ([EPOCH].into(), 0)
     );
+    // Over 255 directives arrive meanwhile.
     world.run_for(10 * DELAY_MS);
-    assert_eq!(world.get_report(0).lost_epochs, [].into());
+    assert_eq!(world.get_report(0).lost_epochs, [EPOCH].into());
+    world.acknowledged_losses.insert(EPOCH);
+    world.wait_until(2000, |world| world.get_report(0).lost_epochs.is_empty());
 }
 
 #[test]
@@ -259,8 +267,9 @@ fn loss_that_release_0_2_has_recorded_is_reported_after_the_upgrade() {
     // The total, the number of epochs, and each epoch with its count.
     asterism_storage::write_atomic(&disk, Path::new("losses"), 1, &[8, 1, 7, 8]).unwrap();
     world.replace_disk(0, disk);
-    for (duration_ms, expected) in [(DELAY_MS, vec![epoch]), (10 * DELAY_MS, vec![])] {
-        world.run_for(duration_ms);
+    for (is_acknowledged, expected) in [(false, vec![epoch]), (true, vec![])] {
+        (world.acknowledged_losses).extend(is_acknowledged.then_some(epoch));
+        world.run_for(10 * DELAY_MS);
         world.restart_relay(0);
         assert_eq!(Vec::from_iter(world.get_report(0).lost_epochs), expected);
     }

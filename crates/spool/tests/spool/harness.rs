@@ -63,6 +63,7 @@ pub struct World {
     pub verdict: DeliveryResult,
     pub epochs: BTreeMap<Epoch, RelayEpochState>,
     pub version: u64,
+    pub acknowledged_losses: BTreeSet<Epoch>,
     /// The relays that were removed by force, and whose handover has not ended.
     pub removed_peers: BTreeSet<String>,
     pub former_peers: BTreeSet<String>,
@@ -89,6 +90,8 @@ pub struct Relay {
     pub job_duration_ms: u64,
     pub paused_until_ms: u64,
     pub reaches_cluster: bool,
+    /// The ID of its collectors' cluster. Those of release 0.4.0-dev have none, and answer every relay.
+    pub cluster_id: Option<u64>,
     /// Its collectors answer its reports, but commit none of its batches.
     pub is_refused: bool,
     /// The number of jobs that start normally before one hangs for [`HANG_MS`].
@@ -165,6 +168,7 @@ impl World {
                 .map(|epoch| (epoch, RelayEpochState::Open(KEY)))
                 .into(),
             version: 1,
+            acknowledged_losses: BTreeSet::new(),
             removed_peers: BTreeSet::new(),
             former_peers: BTreeSet::new(),
             has_double_loss: false,
@@ -190,6 +194,7 @@ impl World {
             job_duration_ms: 2,
             paused_until_ms: 0,
             reaches_cluster: true,
+            cluster_id: Some(1),
             is_refused: false,
             job_count_before_hang: None,
             uplink_bytes_per_s: None,
@@ -251,6 +256,11 @@ impl World {
 
     pub fn get_state(&self, index: usize) -> &SpoolState {
         self.relays[index].state.as_ref().unwrap()
+    }
+
+    pub fn set_configured_peer_count(&mut self, index: usize, peer_count: usize) {
+        let state = self.relays[index].state.as_mut().unwrap();
+        state.set_configured_peer_count(peer_count);
     }
 
     pub fn get_status(&self, index: usize) -> SpoolStatus {
@@ -324,6 +334,15 @@ impl World {
         }
         assert!(!ids.is_empty());
         self.deliveries.len() - ids.len()
+    }
+
+    /// Returns the highest share of the deliveries within any `duration_ms`.
+    pub fn measure_burst_share(&self, duration_ms: u64) -> f64 {
+        let counts = (0..self.deliveries.len()).map(|index| {
+            let end_ms = self.deliveries[index].time_ms + duration_ms;
+            self.deliveries[index..].partition_point(|delivery| delivery.time_ms < end_ms)
+        });
+        counts.max().unwrap() as f64 / self.deliveries.len() as f64
     }
 
     pub fn list_files(&self, index: usize) -> Vec<PathBuf> {
@@ -613,7 +632,14 @@ impl World {
         let peers = (ring.clone().take(2))
             .chain(ring.clone().rev().take(2))
             .chain(successors.clone().take(2));
+        let (cluster_id, known_id) = (
+            self.relays[index].cluster_id,
+            self.get_sync(index).cluster.id,
+        );
         RelayDirective {
+            cluster_id,
+            is_foreign: cluster_id.map(|id| known_id.is_some_and(|known_id| known_id != id)),
+            acknowledged_losses: self.acknowledged_losses.clone(),
             version: self.version,
             disk: Some(DiskVersion {
                 disk_id: self.get_report(index).disk_id,

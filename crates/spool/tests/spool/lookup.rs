@@ -50,19 +50,10 @@ fn repeated_upload_that_no_relay_has_stored_is_delivered_in_time() {
 #[test]
 fn repeated_upload_keeps_its_long_delay_unless_every_relay_can_deny_it() {
     type Cause = fn(&mut World);
-    let causes: [(&str, Cause); 8] = [
+    let causes: [(&str, Cause); 5] = [
         ("no age", |world| world.retry_query = None),
         ("older than the processes", |world| {
             world.retry_query = Some(RetryQuery { age_s: 16 })
-        }),
-        ("relay down", |world| world.kill_relay(0)),
-        ("neighbor down", |world| {
-            world.kill_relay(3);
-            world.run_for(TAKEOVER_MS);
-        }),
-        ("restart", |world| {
-            world.restart_relay(0);
-            world.run_for(2000);
         }),
         ("leaving", |world| {
             world.relays[0].role = RelayRole::Leaving;
@@ -80,6 +71,45 @@ fn repeated_upload_keeps_its_long_delay_unless_every_relay_can_deny_it() {
         let count = count_timely_envelopes(&mut world, 4);
         assert!(count < 30, "{name}: {count}");
     }
+}
+
+#[test]
+fn repeated_upload_keeps_its_long_delay_if_its_first_copy_is_on_a_relay_that_cannot_answer() {
+    // Relay 3 is a neighbor of relay 4. A restart loses the receipts of the last second.
+    for (index, has_restart) in [(0, false), (3, false), (0, true)] {
+        let mut world = start_world(7);
+        world.submit_envelopes(index, 0, EPOCH, false, 200);
+        world.await_answer(0).unwrap();
+        match has_restart {
+            true => world.restart_relay(index),
+            false => world.kill_relay(index),
+        }
+        world.run_for(TAKEOVER_MS);
+        let count = count_timely_envelopes(&mut world, 4);
+        assert!(
+            (200..230).contains(&count),
+            "{index}, {has_restart}: {count}"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "a confirmed retry is late")]
+fn known_issue_retry_is_late_while_a_relay_is_down() {
+    let mut world = start_world(7);
+    world.kill_relay(0);
+    let count = count_timely_envelopes(&mut world, 4);
+    assert_eq!(count, 200, "a confirmed retry is late");
+}
+
+#[test]
+#[should_panic(expected = "a confirmed retry is late")]
+fn known_issue_retry_is_late_after_a_relay_has_restarted() {
+    let mut world = start_world(7);
+    world.restart_relay(0);
+    world.run_for(2000);
+    let count = count_timely_envelopes(&mut world, 4);
+    assert_eq!(count, 200, "a confirmed retry is late");
 }
 
 #[test]
@@ -111,4 +141,14 @@ fn attempts_that_race_give_at_most_one_copy_the_normal_delay() {
             );
         }
     }
+}
+
+#[test]
+fn retry_is_on_time_once_a_removed_relay_has_left_the_configuration() {
+    let mut world = start_world(7);
+    world.relays[7].role = RelayRole::Removed;
+    world.kill_relay(7);
+    world.set_configured_peer_count(4, 6);
+    world.run_for(5 * TAKEOVER_MS);
+    assert_eq!(count_timely_envelopes(&mut world, 4), 200);
 }

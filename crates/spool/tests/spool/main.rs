@@ -2,6 +2,7 @@
 
 mod admission;
 mod close;
+mod clusters;
 mod copies;
 mod delay;
 mod delivery;

@@ -1,7 +1,8 @@
 //! The answer to a relay's report.
 
-use asterism_cluster_api::get_envelope_key;
+use asterism_cluster_api::{Cause, CauseCode, get_envelope_key};
 use asterism_envelope::{RelayDirective, RelayEpochState, RelayRole, RelaySync};
+use asterism_protocol::Epoch;
 
 use super::RelayTracker;
 use crate::metadata::Metadata;
@@ -19,16 +20,23 @@ impl Metadata {
 
     pub fn create_relay_directive(
         &self,
-        RelaySync {
+        sync: &RelaySync,
+        tracker: &RelayTracker,
+        now_ms: u64,
+    ) -> RelayDirective {
+        if self.is_foreign_relay(sync) {
+            return RelayDirective {
+                is_foreign: Some(true),
+                ..RelayDirective::default()
+            };
+        }
+        let RelaySync {
             report,
             spool,
             directive_version,
             directive_peers,
             ..
-        }: &RelaySync,
-        tracker: &RelayTracker,
-        now_ms: u64,
-    ) -> RelayDirective {
+        } = sync;
         let record = self.relays.get(&report.name);
         // The close of any other epoch does not wait for a silent relay.
         let known_keys = self.iterate_open_keys().filter(|(epoch, _)| {
@@ -61,6 +69,11 @@ impl Metadata {
             disk.version = u64::MAX;
         }
         RelayDirective {
+            cluster_id: self.relay_cluster_id,
+            is_foreign: Some(false),
+            acknowledged_losses: (spool.lost_epochs.iter().copied())
+                .filter(|&epoch| self.is_relay_loss_acknowledged(epoch))
+                .collect(),
             version: self.version,
             role: match self.get_relay_role(&report.name, spool.disk_id) {
                 // After a recovery, the relay may have the only record of its removal.
@@ -105,6 +118,14 @@ impl Metadata {
                 .collect(),
             epochs: open_epochs.chain(closed_epochs).collect(),
         }
+    }
+
+    /// A commit of the incident would not suffice, because a recovery can lose that.
+    fn is_relay_loss_acknowledged(&self, epoch: Epoch) -> bool {
+        let is_same = |cause: &Cause| {
+            cause.has_code(CauseCode::RelayEnvelopesLost) && cause.epochs == [epoch]
+        };
+        self.has_relay_loss(epoch) && !self.iterate_open_incidents().any(is_same)
     }
 
     pub(super) fn get_relay_role(&self, name: &str, disk_id: u64) -> RelayRole {

@@ -5,6 +5,7 @@
 
 mod directive;
 mod drain;
+mod identity;
 mod ring;
 mod status;
 #[cfg(test)]
@@ -72,6 +73,9 @@ pub(crate) struct RelayRecord {
     /// Its failure domain, or empty.
     #[serde(default, with = "asterism_storage::since_v5")]
     zone: String,
+    /// The last epochs that it may have announced to clients, which its own clock decides.
+    #[serde(default, with = "asterism_storage::since_v6")]
+    announced_epochs: EpochVector,
 }
 
 /// The first two variants have the encoding of a `bool`, which stored metadata has in this field.
@@ -103,9 +107,11 @@ pub(crate) enum RelayChange {
     SetZone(String),
     /// Neither it nor this peer of an earlier ring has a file that the other may hold.
     RemovePeer(String),
+    SetAnnouncedEpochs(EpochVector),
 }
 
-/// The epochs' states must be current, because a lost disk concerns only those that have started.
+/// The epochs' states must be current, because a lost disk concerns only those that have started, or
+/// that a relay has announced.
 pub(super) fn plan_relay_changes(metadata: &Metadata, observations: &Observations) -> Vec<Change> {
     if observations.time.is_none() {
         return Vec::new();
@@ -159,6 +165,9 @@ pub(super) fn plan_relay_changes(metadata: &Metadata, observations: &Observation
             }
         };
         let record = metadata.relays.get(name);
+        // It precedes the loss of a disk, which may have had uploads of those epochs.
+        let announcement = plan_announcement(metadata, observations.find_relay_time(spool.disk_id));
+        facts.splice(..0, announcement);
         if metadata.supports_v5() && record.map_or("", |record| &record.zone) != zone {
             facts.push(RelayChange::SetZone(zone.clone()));
         }
@@ -175,6 +184,19 @@ pub(super) fn plan_relay_changes(metadata: &Metadata, observations: &Observation
         );
     }
     changes
+}
+
+/// Records an epoch that a relay with the clock `unix_ms` announces before the cluster has started it.
+fn plan_announcement(metadata: &Metadata, unix_ms: u64) -> Option<RelayChange> {
+    let latest_ms = unix_ms.saturating_add(MAX_REPORT_AGE_MS);
+    // It can announce only an epoch whose key it has.
+    let keyed_epochs = EpochVector::from_iter(metadata.iterate_open_keys().map(|(epoch, _)| epoch));
+    let epochs =
+        (metadata.settings).select_epochs(|schedule| schedule.get_announced_epoch(latest_ms));
+    let known_epochs = metadata.find_announced_epochs();
+    let epochs = epochs.meet(keyed_epochs).join(known_epochs);
+    (metadata.supports_v6() && epochs != known_epochs)
+        .then_some(RelayChange::SetAnnouncedEpochs(epochs))
 }
 
 /// Returns the changes for a report whose disk is not that of `record`.
@@ -290,15 +312,16 @@ impl RelayRecord {
 
 impl Metadata {
     pub(super) fn apply_relay_change(&mut self, name: &str, change: RelayChange) {
-        let (current_epochs, supports_v4) = (self.find_current_epoch(), self.supports_v4());
+        let (announced_epochs, supports_v4) = (self.find_announced_epochs(), self.supports_v4());
         let record = self.relays.entry(name.to_owned()).or_default();
         match change {
             RelayChange::SetDisk(disk_id) => {
                 (record.disk_id, record.has_former_disk) = (disk_id, false);
                 record.disk_version = 0;
                 record.record_disk_loss();
-                (record.unrestored_epochs).retain(|&epoch| epoch <= current_epochs);
+                (record.unrestored_epochs).retain(|&epoch| epoch <= announced_epochs);
             }
+            RelayChange::SetAnnouncedEpochs(epochs) => record.announced_epochs = epochs,
             RelayChange::SetRole(role) => record.role = role,
             RelayChange::SetZone(zone) => record.zone = zone,
             RelayChange::RemovePeer(peer) => {
@@ -501,6 +524,7 @@ impl Metadata {
             }
         }
         self.record_double_losses();
+        self.assign_cluster_id();
     }
 
     /// Must follow the addition of the record of `epoch`. If that is closed already, only a lost history
@@ -542,10 +566,10 @@ impl Metadata {
 
     /// Marks the epochs in which two peers may both lack their copy of an envelope.
     fn record_double_losses(&mut self) {
-        let (mut reasons, current_epochs) = (BTreeMap::new(), self.find_current_epoch());
+        let (mut reasons, announced_epochs) = (BTreeMap::new(), self.find_announced_epochs());
         for (name, record) in &self.relays {
             for &epoch in
-                (record.unrestored_epochs.iter()).filter(|&&epoch| epoch <= current_epochs)
+                (record.unrestored_epochs.iter()).filter(|&&epoch| epoch <= announced_epochs)
             {
                 let mut peers = self.iterate_peers(record, epoch);
                 if let Some(peer) =
@@ -561,6 +585,22 @@ impl Metadata {
         for (epoch, reason) in reasons {
             self.record_relay_loss(epoch, &reason);
         }
+        // The loss may precede the record of an epoch that only the relays had started.
+        let epochs = self.iterate_live_epochs().map(|(epoch, _)| epoch);
+        let lost_epochs = epochs.filter(|&epoch| self.supports_v6() && self.has_relay_loss(epoch));
+        for epoch in Vec::from_iter(lost_epochs) {
+            (self.epochs.entry(epoch)).and_modify(|record| record.has_lost_reports = true);
+        }
+    }
+
+    fn has_relay_loss(&self, epoch: Epoch) -> bool {
+        self.has_incident(&create_loss_cause([epoch], ""))
+    }
+
+    /// Returns the last epochs of which a relay may have confirmed an upload.
+    fn find_announced_epochs(&self) -> EpochVector {
+        let epochs = self.relays.values().map(|record| record.announced_epochs);
+        epochs.fold(self.find_current_epoch(), EpochVector::join)
     }
 
     /// Returns the last epochs that have started by the wall clocks, which `next_epoch` may lag.

@@ -1,4 +1,5 @@
 mod carriers;
+mod identity;
 
 use asterism_cluster_api::{AdminCommand, ClusterStatus, Deletion, NodeId};
 use asterism_envelope::{RelayDirective, RelayEpochState, RelayReport, RelaySync};
@@ -1036,5 +1037,36 @@ fn stage_is_decoded_from_a_stored_bool() {
     for (is_new, expected) in [(false, Stage::Established), (true, Stage::New)] {
         let bytes = crate::stored::encode_value(&is_new);
         assert!(postcard::from_bytes(&bytes) == Ok(expected));
+    }
+}
+
+#[test]
+fn double_loss_marks_the_next_epoch_once_the_clock_of_a_relay_announces_it() {
+    // The next epoch starts at 200 s, and its record is created at 150 s.
+    for (cluster_s, relay_s, expected) in [
+        (190, 190, false),
+        (198, 198, true),
+        (160, 210, true),
+        (110, 210, true),
+    ] {
+        for is_removed in [false, true] {
+            let mut fixture = Fixture::new("abc");
+            for name in ['a', 'b', 'c'] {
+                fixture.get_relay(name).unix_ms = relay_s * 1000;
+            }
+            if is_removed {
+                fixture.run_at(cluster_s, "abc");
+                "ab".chars()
+                    .for_each(|name| fixture.remove_relay(name, true));
+                fixture.get_relay('c').spool.copy_holders = Some(BTreeSet::new());
+            } else {
+                "ab".chars().for_each(|name| fixture.replace_disk(name));
+            }
+            let names = if is_removed { "c" } else { "abc" };
+            fixture.run_and_synchronize(cluster_s, names);
+            fixture.run_at(201, names);
+            let is_marked = fixture.metadata.epochs[&EPOCH.next()].has_lost_reports;
+            assert_eq!(is_marked, expected, "{cluster_s} {relay_s} {is_removed}");
+        }
     }
 }

@@ -63,6 +63,9 @@ pub(crate) struct RelayObservations {
     /// Each relay with each of its [`RelaySync::unused_peers`], for this node's metadata version.
     #[serde(default, with = "asterism_storage::since_v5")]
     pub(super) unused_pairs: Vec<(String, String)>,
+    /// The relays' [`RelaySync::unix_ms`] by disk ID.
+    #[serde(default, with = "asterism_storage::since_v6")]
+    relay_times_ms: BTreeMap<u64, u64>,
 }
 
 impl RelayTracker {
@@ -153,6 +156,9 @@ impl RelayTracker {
             peer_names: peer_names.take(2 * MAX_RELAY_COUNT).cloned().collect(),
             checked_disk_versions: (self.entries.iter())
                 .map(|(&(_, disk_id), entry)| (disk_id, entry.sync.checked_disk_version))
+                .collect(),
+            relay_times_ms: (self.entries.iter())
+                .map(|(&(_, disk_id), entry)| (disk_id, entry.sync.unix_ms))
                 .collect(),
             unused_pairs: metadata.map_or(Vec::new(), |metadata| self.list_unused_pairs(metadata)),
         }
@@ -251,6 +257,14 @@ impl Observations<'_> {
     pub fn iterate_former_directive_versions(&self) -> impl Iterator<Item = u64> {
         let reports = self.nodes.values().filter_map(|node| node.report);
         reports.map(|report| report.health.relays.former_directive_version)
+    }
+
+    /// Returns the highest [`RelaySync::unix_ms`] of `disk_id` in any report, or 0.
+    pub(super) fn find_relay_time(&self, disk_id: u64) -> u64 {
+        let reports = self.nodes.values().filter_map(|node| node.report);
+        let times_ms =
+            reports.filter_map(|report| report.health.relays.relay_times_ms.get(&disk_id));
+        times_ms.copied().max().unwrap_or(0)
     }
 
     /// Returns the highest [`RelaySync::checked_disk_version`] of `disk_id` in any report, or 0.

@@ -1,0 +1,57 @@
+//! A spool follows only the cluster that it belongs to.
+
+use asterism_envelope::{EnvelopeKey, RelayEpochState};
+use asterism_storage::MemoryDisk;
+
+use crate::harness::*;
+
+#[test]
+fn other_cluster_deletes_nothing_by_a_directive_or_a_verdict() {
+    for (cluster_id, has_restart) in [(Some(2), false), (Some(2), true), (None, true)] {
+        let mut world = World::start();
+        world.send_uploads(0, 0..10);
+        let (epochs, other_key) = (world.epochs.clone(), EnvelopeKey([2; 32]));
+        // Batches are then due while the relays still have their leases.
+        world.wait_until(DELAY_MS, |world| !world.deliveries.is_empty());
+        world.epochs.insert(EPOCH, RelayEpochState::Closed);
+        world
+            .epochs
+            .insert(NEXT_EPOCH, RelayEpochState::Open(other_key));
+        for index in 0..3 {
+            world.relays[index].cluster_id = cluster_id;
+            if has_restart {
+                world.restart_relay(index);
+            }
+        }
+        world.run_for(2 * DELAY_MS);
+        assert_eq!(world.count_files(), 2);
+        world.epochs = epochs;
+        (0..3).for_each(|index| world.relays[index].cluster_id = Some(1));
+        world.run_for(DELAY_MS);
+        // A restart repeats the batch whose answer it has missed.
+        assert!(world.count_duplicates() <= 8 * usize::from(has_restart));
+        assert_eq!(world.count_files(), 0);
+    }
+}
+
+#[test]
+fn collector_of_release_0_4_0_dev_is_followed_if_it_has_a_known_key() {
+    let mut world = World::start();
+    world.send_uploads(0, 0..10);
+    (0..3).for_each(|index| world.relays[index].cluster_id = None);
+    world.epochs.insert(EPOCH, RelayEpochState::Closed);
+    world.wait_until(3000, |world| world.count_files() == 0);
+    assert_eq!(world.get_sync(0).cluster.id, Some(1));
+}
+
+#[test]
+fn peer_whose_new_disk_has_joined_another_cluster_gets_no_copy() {
+    let mut world = World::start_with(1, 2, create_settings());
+    world.relays[1].cluster_id = Some(2);
+    world.replace_disk(1, MemoryDisk::new(0));
+    world.run_for(2 * TAKEOVER_MS);
+    for index in [0, 1] {
+        assert!(world.send_upload(index, index as u32).is_err());
+    }
+    assert_eq!(world.count_files(), 0);
+}
