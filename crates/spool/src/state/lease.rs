@@ -75,6 +75,7 @@ pub(crate) struct Arbiter<'a> {
     can_deliver: bool,
     takeover_delay_ms: i64,
     poll_interval_ms: i64,
+    merge_period_ms: i64,
     now_ms: i64,
 }
 
@@ -121,6 +122,7 @@ impl<'a> Arbiter<'a> {
             can_deliver,
             takeover_delay_ms,
             poll_interval_ms: settings.get_poll_interval_ms(),
+            merge_period_ms: settings.get_merge_period_ms(),
             now_ms,
         }
     }
@@ -172,9 +174,10 @@ impl<'a> Arbiter<'a> {
             Ownership::Claimed { since_ms } => (false, since_ms),
             ownership => (ownership == Ownership::Owner, self.now_ms),
         };
-        // An extension must not undo the claim that has caused it.
-        let is_overdue =
-            self.can_deliver && (file.is_extended || self.now_ms >= file.window.end_ms);
+        // The last part of the window is long enough to spread all envelopes, so a claim at its start
+        // causes neither a burst nor a delay. An extension must not undo the claim that has caused it.
+        let is_urgent = self.can_deliver
+            && (file.is_extended || self.now_ms >= file.window.end_ms - self.merge_period_ms);
         let mut is_confirmed = true;
         for &(index, contact) in &self.contacts {
             let view = file.get_view(index);
@@ -188,12 +191,8 @@ impl<'a> Arbiter<'a> {
                 _ if file.state == FileState::Damaged => true,
                 (_, Contact::Failed) => false,
                 (_, Contact::Unknown) => true,
-                // Neither side may own it, so its writer ends the wait when the envelopes are overdue.
-                (_, Contact::Partitioned)
-                    if file.replicas.first() == Some(&OWN_INDEX) && is_overdue =>
-                {
-                    false
-                }
+                // Neither side may own it, so one of them ends the wait.
+                (_, Contact::Partitioned) if is_urgent && !is_left_to_peer(file, index) => false,
                 // A relay in a restart loop may answer only once between two gaps, so the claim outlasts them.
                 (_, Contact::Partitioned)
                     if !self.peers[index].status.can_deliver
@@ -220,7 +219,7 @@ impl<'a> Arbiter<'a> {
                 (Some(status), Contact::Current) => {
                     is_confirmed &= (is_owner || view.time_ms > since_ms) && !status.is_claimed;
                     // A peer without a claim may be waiting for a relay that only it cannot reach.
-                    (status.is_claimed || !is_overdue)
+                    (status.is_claimed || !is_urgent)
                         && self.has_higher_priority(file, index, status.held_count)
                 }
             };
@@ -253,4 +252,21 @@ impl<'a> Arbiter<'a> {
                 get_preference(OWN_INDEX),
             )
     }
+}
+
+/// Returns whether this relay can rely on an unreachable peer to deliver `file`. The writer relies on no
+/// peer. Another holder relies on the writer, on the last claimant, and on a known holder that precedes
+/// it in the header, but not on a relay that has never answered about the file.
+fn is_left_to_peer(file: &File, peer_index: usize) -> bool {
+    let find_position = |index| {
+        let position = file.replicas.iter().position(|&replica| replica == index);
+        position.unwrap_or(usize::MAX)
+    };
+    let (own_position, peer_position) = (find_position(OWN_INDEX), find_position(peer_index));
+    let status = file.get_view(peer_index).status;
+    // A file of release 0.2 names no relay, so any peer may own it.
+    file.replicas.is_empty()
+        || peer_position == 0
+        || (own_position > 0
+            && status.is_some_and(|status| status.is_claimed || peer_position < own_position))
 }

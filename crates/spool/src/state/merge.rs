@@ -7,11 +7,15 @@ use crate::window::Window;
 /// Returns a window that keeps the deadline of the oldest of the files `ids`.
 pub(crate) fn merge_windows(context: &Context, pool: Pool, ids: &[FileId]) -> Window {
     let files = ids.iter().map(|&id| &context.files[id]);
-    let received_ms = files
-        .clone()
-        .map(|file| file.window.received_ms)
-        .fold(i64::MAX, i64::min);
     let is_deferred = files.clone().all(|file| file.window.is_deferred);
+    // An input that stops waiting for sources starts its delay now. From its receipt, it has passed.
+    let resumed_ms = context.now_ms() - context.settings.get_merge_period_ms() / 2;
+    let get_received_ms = |window: Window| match window.is_deferred && !is_deferred {
+        true => window.received_ms.max(resumed_ms),
+        false => window.received_ms,
+    };
+    let received_ms =
+        (files.clone().map(|file| get_received_ms(file.window))).fold(i64::MAX, i64::min);
     let mut window = Window::new(&context.settings, received_ms, pool.is_repeat, is_deferred);
     if context
         .sources

@@ -239,6 +239,7 @@ fn segment_that_waits_for_sources_stays_within_its_size() {
     assert_eq!(world.count_duplicates(), 0);
 }
 
+/// The upload states no age, so its client may have sent the same reports in other bytes.
 #[test]
 fn repeated_uploads_are_spread_over_17_hours_by_default() {
     let settings = SpoolSettings {
@@ -295,14 +296,51 @@ fn step_of_the_clock_that_the_cluster_confirms_leaves_max_delay() {
     assert_eq!(world.count_duplicates(), 0);
 }
 
-/// A stated limit of `docs/fault-model.md`.
 #[test]
-fn upload_at_a_relay_with_few_sources_is_delivered_late() {
+#[should_panic(expected = "confirmed envelopes are late")]
+fn known_issue_upload_at_a_relay_with_few_sources_is_delivered_late() {
     let mut world = start_below_min_sources();
-    world.run_for(5 * DELAY_MS);
-    assert!(world.deliveries.is_empty());
-    world.run_for(DELAY_MS + 1000);
-    assert_eq!(world.count_duplicates(), 0);
+    world.run_for(DELAY_MS * 10 / 8);
+    assert_eq!(world.deliveries.len(), 32, "confirmed envelopes are late");
+}
+
+/// The sources count for each epoch separately, because a collector sees the epoch of an envelope.
+#[test]
+#[should_panic(expected = "confirmed envelopes are late")]
+fn known_issue_upload_of_the_previous_epoch_waits_beside_enough_sources() {
+    let settings = SpoolSettings {
+        min_source_count: 5,
+        max_delay: Duration::from_secs(4),
+        ..create_settings()
+    };
+    let mut world = World::start_with(1, 3, settings);
+    world.run_until(1_000_000);
+    world.send_uploads(0, 0..1);
+    (1..10).for_each(|number| world.submit_upload(0, number, NEXT_EPOCH, false));
+    world.run_for(5000);
+    assert!(world.deliveries.len() >= 72);
+    assert_eq!(world.deliveries.len(), 80, "confirmed envelopes are late");
+}
+
+#[test]
+fn sources_that_suffice_only_between_two_ticks_cause_no_burst() {
+    for lead_ms in [10, 100, 300] {
+        let settings = SpoolSettings {
+            min_source_count: 3,
+            ..create_settings()
+        };
+        let mut world = World::start_with(1, 3, settings);
+        // Source 0 starts the segment, and source 1 expires at the tick after the upload of source 3.
+        for (number, time_ms) in [(0, 2000), (1, 20_400), (2, 40_000)] {
+            world.run_until(time_ms);
+            world.send_uploads(0, number..number + 1);
+        }
+        world.run_until(20_400 + DELAY_MS - lead_ms);
+        world.submit_envelopes(0, 3, EPOCH, false, 200);
+        world.run_for(DELAY_MS + 600);
+        assert_eq!((world.count_duplicates(), world.deliveries.len()), (0, 224));
+        assert!(world.measure_burst_share(500) < 0.1, "lead_ms={lead_ms}");
+    }
 }
 
 #[test]

@@ -1,5 +1,8 @@
 //! A change of a file's owner repeats few envelopes, and never a whole upload.
 
+use std::time::Duration;
+
+use asterism_spool::SpoolSettings;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -380,4 +383,50 @@ fn takeover_as_a_repeat_counts_the_wait_from_the_receipt() {
         world.run_until(deadline_ms);
         assert_eq!(world.count_files(), 0, "partition_ms={partition_ms}");
     }
+}
+
+#[test]
+fn broken_link_between_two_other_relays_delays_no_takeover() {
+    const MAX_DELAY_MS: u64 = 128_000;
+    let faults: [fn(&mut World); 3] = [
+        |world| world.kill_relay(0),
+        |world| world.relays[0].reaches_cluster = false,
+        |world| world.relays[0].disk.set_sync_failure(true),
+    ];
+    for (fault_index, inject_fault) in faults.into_iter().enumerate() {
+        for (holder_index, fault_ms) in [(1, 100), (1, 3000), (2, 100), (2, 3000)] {
+            let settings = SpoolSettings {
+                max_delay: Duration::from_millis(MAX_DELAY_MS),
+                ..create_settings()
+            };
+            let mut world = World::start_with(1, 3, settings);
+            world.broken_links.extend([(1, 2), (2, 1)]);
+            if holder_index == 2 {
+                world.broken_links.insert((0, 1));
+            }
+            world.run_for(TAKEOVER_MS);
+            world.send_uploads(0, 0..25);
+            let deadline_ms = world.now_ms + MAX_DELAY_MS + 1000;
+            world.run_for(fault_ms);
+            assert!(!world.list_files(holder_index).is_empty());
+            inject_fault(&mut world);
+            world.run_until(deadline_ms);
+            let case = (fault_index, holder_index, fault_ms);
+            assert!(world.deliveries.len() >= 200, "{case:?}");
+            assert!(world.count_duplicates() <= 8, "{case:?}");
+            assert!(world.measure_burst_share(500) < 0.25, "{case:?}");
+        }
+    }
+}
+
+#[test]
+fn restart_beside_a_broken_link_spreads_a_file_within_its_window() {
+    let mut world = World::start();
+    world.submit_envelopes(0, 0, EPOCH, false, 200);
+    world.run_for(3000);
+    world.broken_links.extend([(0, 1), (1, 0)]);
+    world.restart_relay(0);
+    world.run_for(DELAY_MS - 2000);
+    assert_eq!((world.count_duplicates(), world.deliveries.len()), (0, 200));
+    assert!(world.measure_burst_share(500) < 0.25);
 }
