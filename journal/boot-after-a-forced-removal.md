@@ -12,7 +12,7 @@
 
 **Cost.** A further field in the directive, which release 0.3.0 ignores.
 
-**Limit.** A boot before that ID is committed still marks the epochs: `boot_beside_a_relay_that_is_removed_by_force_marks_the_epoch`.
+**Limit.** A boot before that ID is committed still marks the epochs: `known_issue_boot_beside_a_relay_that_is_removed_by_force_marks_the_epoch`.
 
 **Why that mark stays.** Take two histories in which relay B boots at time `u` with its disk of time `t`, and its neighbor A is never heard after `t`. In the first, both stop at `t`. In the second, they are cut off from all other servers at `t`,
 confirm an upload, and B returns from a snapshot. B's disk and every message to a surviving server are the same, and only A's disk differs. So every rule decides both alike, and the second must be marked.

@@ -14,4 +14,4 @@ and the other servers have received the same messages: none. A client shows its 
 The [runbook](../docs/relay-operations.md#restart-add-remove-or-replace-a-relay) moves one relay at a time.
 A [registered clean stop](relay-limits.md#without-a-fix) would exclude the second history, so the limit is a decision.
 
-**Tests.** `move_of_two_neighboring_relays_at_once_marks_the_epoch`, its control `move_of_one_relay_marks_nothing`, and `copies_from_before_unseen_uploads_mark_the_epoch` for the second history.
+**Tests.** `known_issue_move_of_two_neighboring_relays_at_once_marks_the_epoch`, its control `move_of_one_relay_marks_nothing`, and `copies_from_before_unseen_uploads_mark_the_epoch` for the second history.

@@ -67,9 +67,8 @@ A fix must break the premise: before each receipt, a party outside the three dis
 
 Each makes every upload pay for a fault that needs three simultaneous restores of snapshots which are under 2 s old. None was built.
 
-`rollback_of_all_three_relays_between_two_saves_is_not_marked` shows the loss. With a running third relay, or snapshots of 2 s, the epoch is marked:
-`rollback_of_two_holders_is_marked_if_a_third_relay_or_a_collector_has_seen_more`. The random runs excuse [only such an upload](../crates/fault-simulation/src/relays/witnesses.rs), and count it.
-Its writer and a successor must have lost it, no collector may have received a later version of one of those snapshots, and every successor in contact must have stopped. All other uploads of the epoch must still count.
+`known_issue_rollback_of_all_three_relays_between_two_saves_is_not_marked` shows the loss. With a running third relay, or snapshots of 2 s, the epoch is marked:
+`rollback_of_two_holders_is_marked_if_a_third_relay_or_a_collector_has_seen_more`. The random runs excused such an upload for a while, and [no longer do](relay-simulation-excuses.md).
 
 ### Few sources
 

@@ -12,7 +12,7 @@ The relay stays synchronized until then, so it still confirms uploads during an 
 **Test.** `restart_without_a_boot_beside_an_empty_disk_needs_a_collector_as_witness` in `crates/fault-simulation/src/directed_tests/receipts.rs`.
 
 **Cost.** While only two relays run, a restart of one and of all collectors, together with the loss of the other's disk, marks the open epochs, even if they are complete:
-`restart_without_a_witness_beside_an_empty_disk_marks_the_epoch`. So does a relay that had reached no collector before its restart.
+`known_issue_restart_without_a_witness_beside_an_empty_disk_marks_the_epoch`. So does a relay that had reached no collector before its restart.
 The simulation has reached that case in the seeds 11006, 45216 and 86096 with relays.
 
 **Why that mark stays.** Take two histories in which the collectors last hear relay B at time `t`, and B starts at `u` with its disk of `t`, beside A's empty disk. In the first, B has stopped at `t`. In the second, the cluster was down,

@@ -69,7 +69,7 @@ The relay counted as healthy meanwhile, so the next fault made its neighbor's li
 At the default `max_delay`, a stall starts after 30 s, so the relay repeats the batch itself, within the promised 10 minutes. The relay was not changed:
 yielding a file with a batch in flight causes duplicates, and a retry before each yield would delay the takeover from a relay whose batches all hang.
 
-Seed 40007401 was 3.5 s late in the same way, after three faults. A fault that starts while a relay still waits for a lost batch, or has overdue envelopes, now counts as overlapping: the 20 s start again with it.
+Seed 40007401 was 3.5 s late in the same way, after three faults. A fault that started while a relay still waited for a lost batch was then counted as overlapping. That excuse [is removed](relay-simulation-excuses.md).
 Seeds 40009452 and 40012082 were about 2 s late with one fault: lossy links delayed the takeover, and lost a batch for the 15 s of its timeout. The model never retransmits a lost message, as TCP would. The check still fails there.
 So it does in seed 40013600, by 22 ms: with round trips of up to 450 ms, two relays claimed one segment at once.
 

@@ -12,7 +12,7 @@ and does not show whether it is older or newer than the disk.
 so a restored disk cannot overtake it while no collector answers. Until that directive, the relay also does not confirm that it has restored a neighbor's new disk:
 otherwise the cluster would see two separate losses. The cluster's outage IDs count only if the first collector has no version, as one of release 0.3.0, or if [the disk does not know one](outdated-relay-versions.md).
 
-**Rejected.** A saved version proves that a disk is old, but not that it is current. As a witness it would end `restart_without_a_witness_beside_an_empty_disk_marks_the_epoch`,
+**Rejected.** A saved version proves that a disk is old, but not that it is current. As a witness it would end `known_issue_restart_without_a_witness_beside_an_empty_disk_marks_the_epoch`,
 but a snapshot from the start of a cluster's outage leaves the same versions, and its loss would go unmarked. `version_from_before_an_outage_of_the_cluster_is_no_witness` failed with that attempt.
 
 **Tests.** In `crates/fault-simulation/src/directed_tests/receipts.rs`: `rollback_without_a_boot_is_marked_while_the_only_neighbor_is_down`, `snapshot_of_a_stopped_fleet_is_marked_if_the_first_directive_is_lost`,

@@ -17,7 +17,7 @@ Committing the versions was rejected: it takes a log entry every few seconds, an
 **What cannot be fixed.** Only two relays know of an upload when it is confirmed. If one loses its disk and the other exactly its last writes, every surviving byte equals that of a run without the upload,
 in which a single disk has failed and nothing may be marked. A third party would have to record each upload before its receipt. A third relay may be down, and a collector must not learn when uploads arrive.
 The argument covers the uploads of which no third relay has heard. While one runs, it [is told of each commit](third-relay-as-witness.md).
-`loss_of_the_last_writes_beside_an_empty_disk_is_not_marked` in `crates/spool/tests/spool/copies.rs` shows it.
+`known_issue_loss_of_the_last_writes_beside_an_empty_disk_is_not_marked` in `crates/spool/tests/spool/copies.rs` shows it.
 
 **A further attempt** let the cluster mark every boot beside an empty disk. In 200 seeds with relays, from 86000, it marked epochs in 3 more runs whose faults were within the tolerance.
 It also cannot cover a rollback of both relays by under a second, as in seed 20227 of commit af7d336, which looks like a power loss of the site. So it was not kept.

@@ -77,8 +77,6 @@ fn main() -> ExitCode {
             ("receipts", summary.receipt_count),
             ("envelopes", summary.envelope_count),
             ("redeliveries", summary.redelivery_count),
-            ("unwitnessed losses", summary.unwitnessed_loss_count),
-            ("unwitnessed starts", summary.unwitnessed_start_count),
         ];
         for (name, count) in summary.fault_counts.clone().into_iter().chain(counts) {
             *totals.entry(name).or_default() += count;

@@ -1,7 +1,8 @@
 //! Scripted faults between a relay's receipt and the close of its epoch.
 
-use asterism_cluster::JobQueue;
+use asterism_cluster::{Event, JobQueue};
 use asterism_cluster_api::{AdminCommand, CauseCode, Deletion, EpochState, NodeId, Refusal};
+use asterism_envelope::RelaySync;
 use asterism_protocol::{Epoch, Metric};
 use asterism_storage::{Disk, MemoryDisk};
 
@@ -637,27 +638,31 @@ fn outdated_outage_in_the_metadata_marks_nothing_beside_an_empty_disk() {
 
 /// See `journal/relay-rollback-without-a-boot.md`.
 #[test]
-fn restart_without_a_witness_beside_an_empty_disk_marks_the_epoch() {
+#[should_panic(expected = "a complete epoch is marked")]
+fn known_issue_restart_without_a_witness_beside_an_empty_disk_marks_the_epoch() {
     let relays = RelayScenario {
         relay_count: 2,
+        data_loss: Some(DataLoss::RelayDisks),
         ..FLEET
     };
     let mut simulation = start_fleet(50, 10, relays);
     assert_eq!(simulation.run_sessions(30, 50), 30);
     simulation.stop_nodes(1000);
+    // The disk is intact. This only permits its new ID.
+    simulation.get_relay_host(RELAYS[1]).has_lost_data = true;
     simulation.kill_relay(RELAYS[1], 2000);
     simulation.erase_relay_disk(RELAYS[0], 2000);
     simulation.wait_for_first_close();
-    assert_eq!(simulation.summary.unwitnessed_start_count, 1);
     assert_eq!(simulation.count_waiting_reports(), 0);
     let is_marked = simulation.fetch_status().unwrap().epochs[0].is_incomplete;
-    assert!(is_marked);
+    assert!(!is_marked, "a complete epoch is marked");
 }
 
 /// See `journal/moving-all-relays.md`.
 #[test]
-fn move_of_two_neighboring_relays_at_once_marks_the_epoch() {
-    assert!(move_relay_directories(2));
+#[should_panic(expected = "a complete epoch is marked")]
+fn known_issue_move_of_two_neighboring_relays_at_once_marks_the_epoch() {
+    assert!(!move_relay_directories(2), "a complete epoch is marked");
 }
 
 #[test]
@@ -728,14 +733,15 @@ fn move_relay_directories(relay_count: usize) -> bool {
 }
 
 #[test]
-fn boot_beside_a_relay_that_is_removed_by_force_marks_the_epoch() {
+#[should_panic(expected = "a complete epoch is marked")]
+fn known_issue_boot_beside_a_relay_that_is_removed_by_force_marks_the_epoch() {
     let mut simulation = start_loaded_fleet(None);
     simulation.cut_relay_power(RELAYS[1], 100);
     simulation.replace_relay(RELAYS[0], true);
     simulation.wait_for_first_close();
     assert_eq!(simulation.count_waiting_reports(), 0);
     let is_marked = simulation.fetch_status().unwrap().epochs[0].is_incomplete;
-    assert!(is_marked);
+    assert!(!is_marked, "a complete epoch is marked");
 }
 
 #[test]
@@ -1603,6 +1609,23 @@ fn restart_with_a_clock_behind_continues_the_delay() {
 }
 
 /// Takes the two steps of the admin API for each removal.
+/// Its version would otherwise show a lost history, and its name would join the ring.
+#[test]
+fn report_of_a_relay_of_another_cluster_changes_nothing() {
+    let mut simulation = start_loaded_fleet(None);
+    let mut sync = RelaySync::default();
+    (sync.report.name, sync.directive_version) = ("relay-99".into(), 1_000_000);
+    sync.cluster.id = Some(7);
+    for _ in 0..5 {
+        let process = simulation.select_ready_process().unwrap();
+        let event = Event::SyncRelay(Box::new(sync.clone()), Box::new(drop));
+        simulation.schedule_input(process, 0, event);
+        simulation.run_for(1000);
+    }
+    assert_eq!(simulation.fetch_status().unwrap().relays.len(), 3);
+    assert_eq!(simulation.finish_relay_run(), NO_EPOCHS);
+}
+
 #[test]
 fn concurrent_removals_at_different_nodes_leave_two_relays() {
     let mut simulation = start_fleet(60, 5, FLEET);

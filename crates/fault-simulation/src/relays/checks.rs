@@ -28,7 +28,7 @@ const DELETION_TIMEOUT_MS: u64 = 30_000;
 
 impl Simulation {
     /// Checks an epoch that `view` is the first to show as closed.
-    pub fn check_relay_close(&mut self, view: &ClusterView, epoch: Epoch) {
+    pub fn check_relay_close(&self, view: &ClusterView, epoch: Epoch) {
         let delay_ms = (self.now_ms).saturating_sub(self.scenario.schedules().close_ms(epoch));
         let has_uploads = (self.relays.ledger.uploads.values())
             .any(|upload| self.scenario.schedules().can_carry(upload.epoch, epoch));
@@ -143,23 +143,15 @@ impl Simulation {
         host.disk_id = host
             .disk_id
             .or(report.is_synchronized.then_some(report.disk_id));
-        let former_id = (host.disk_id).filter(|&old| old != report.disk_id && !host.has_lost_data);
-        if let Some(disk_id) = former_id {
-            assert!(
-                self.is_start_unwitnessed(id, disk_id),
-                "{id} reports a loss of data, but its disk is intact"
-            );
-            self.get_relay_host(id).has_lost_data = true;
-            self.record_unwitnessed_start();
-        }
-        let host = self.get_relay_host(id);
-        host.published_version = host.published_version.max(report.disk_version);
+        assert!(
+            host.has_lost_data || host.disk_id.is_none_or(|disk_id| disk_id == report.disk_id),
+            "{id} reports a loss of data, but its disk is intact"
+        );
     }
 
     fn check_relay_status(&mut self, status: &ClusterStatus) {
         self.relays.is_zone_tolerant =
             (status.health.find_cause(CauseCode::RelayZoneDependency)).is_none();
-        self.record_undecidable_epochs();
         let is_unexpected = |&epoch: &Epoch| !self.may_mark_epoch(epoch);
         let incident = status.health.causes.iter().find(|cause| {
             cause.has_code(CauseCode::RelayEnvelopesLost) && cause.epochs.iter().any(is_unexpected)
@@ -185,8 +177,7 @@ impl Simulation {
     }
 
     /// Asserts that the cluster has committed every confirmed report of `epoch`.
-    fn check_commits(&mut self, epoch: Epoch) {
-        self.revoke_unwitnessed_receipts(epoch);
+    fn check_commits(&self, epoch: Epoch) {
         let uploads = self.relays.ledger.uploads.values();
         for upload in uploads.filter(|upload| upload.confirmed_ms.is_some()) {
             let indexes = upload.report_indexes.iter();

@@ -10,8 +10,8 @@ use asterism_envelope::{BatchQuery, DeliveryResult, RelayDirective, RelaySync, S
 use asterism_protocol::{Epoch, PublicKeyBytes, Slot};
 use bytes::Bytes;
 
+use super::Address;
 use super::network::Responder;
-use super::{Address, RelayId};
 use crate::simulation::{Process, Simulation};
 
 pub(super) fn create_signing_key() -> SigningKey {
@@ -25,13 +25,8 @@ impl Simulation {
         sync: RelaySync,
         respond: Responder<RelayDirective>,
     ) {
-        let (relay, process) = (
-            RelayId::parse_name(&sync.report.name),
-            self.get_collector(node).id,
-        );
-        (self.relays.witnesses).record_report(relay, process, &sync.spool);
         let event = Event::SyncRelay(Box::new(sync), Box::new(self.create_reply(respond)));
-        self.schedule_input(process, 0, event);
+        self.schedule_input(self.get_collector(node).id, 0, event);
     }
 
     /// Responds with the collector's time and the signed document.

@@ -119,10 +119,7 @@ pub(crate) struct RelayFaults {
     /// Whether a machine has booted, or a disk was destroyed, since all relays were healthy.
     has_booted: bool,
     has_destroyed_disk: bool,
-    /// The same for a loss of data on several relays of one zone, unless that damage is still hidden.
-    has_lost_zone: bool,
-    /// The epochs that were not closed while the first two held, or while the cluster reported that it
-    /// depends on a lost zone. A boot may have restored a snapshot, and
+    /// The epochs that were not closed while both held. A boot may have restored a snapshot, and
     /// only the destroyed disk could have shown that, so the cluster must assume a loss.
     pub undecidable_epochs: BTreeSet<Epoch>,
     active_count: usize,
@@ -146,13 +143,6 @@ impl Simulation {
             }
             let is_healthy = simulation.relays.faults.is_idle() && simulation.are_relays_healthy();
             simulation.record_undecidable_epochs();
-            // The effect of the last fault then overlaps the next one.
-            if is_healthy
-                && (simulation.list_relays().into_iter())
-                    .any(|id| simulation.is_delivery_behind(id))
-            {
-                simulation.relays.overlap_times_ms.push(simulation.now_ms);
-            }
             // Once `/healthz` answers 200 everywhere, any other disk may be lost.
             if is_healthy || profile == Profile::Overlapping {
                 simulation.inject_relay_fault();
@@ -165,23 +155,13 @@ impl Simulation {
         let is_healthy = self.relays.faults.is_idle() && self.are_relays_healthy();
         let start_ms = self.now_ms - self.get_log_time_ms();
         let faults = &mut self.relays.faults;
-        if faults.has_booted && faults.has_destroyed_disk
-            || faults.has_lost_zone && !self.relays.is_zone_tolerant
-        {
+        if faults.has_booted && faults.has_destroyed_disk {
             let epochs = self.scenario.iterate_epochs(start_ms..=self.now_ms);
             (faults.undecidable_epochs)
                 .extend(epochs.filter(|epoch| !self.model.closed_epochs.contains(epoch)));
         }
         faults.has_booted &= !is_healthy;
         faults.has_destroyed_disk &= !is_healthy;
-        faults.has_lost_zone &= !is_healthy || faults.has_hidden_damage;
-    }
-
-    pub(super) fn record_unwitnessed_start(&mut self) {
-        let faults = &mut self.relays.faults;
-        (faults.has_booted, faults.has_destroyed_disk) = (true, true);
-        self.record_undecidable_epochs();
-        self.summary.unwitnessed_start_count += 1;
     }
 
     fn inject_relay_fault(&mut self) {
@@ -233,7 +213,6 @@ impl Simulation {
         let hosts = (self.relays.hosts.iter()).filter(|(_, host)| host.zone == zone);
         let ids = Vec::from_iter(hosts.map(|(&id, _)| id));
         if ids.len() > 1 {
-            self.relays.faults.has_lost_zone = true;
             *self
                 .summary
                 .fault_counts
@@ -249,7 +228,6 @@ impl Simulation {
 
     pub fn kill_relay(&mut self, id: RelayId, duration_ms: u64) {
         self.get_relay_host(id).process = None;
-        self.relays.witnesses.record_stop(id, self.now_ms);
         self.schedule_relay_step(id, duration_ms, move |simulation| {
             simulation.start_relay(id)
         });
@@ -295,7 +273,6 @@ impl Simulation {
 
     pub fn erase_relay_disk(&mut self, id: RelayId, duration_ms: u64) {
         let disk = MemoryDisk::new(self.rng.random());
-        (self.relays.witnesses).record_disk_loss(id, 0..=self.now_ms, None);
         self.replace_relay_disk(id, (disk, Vec::new()), duration_ms);
     }
 
@@ -313,13 +290,7 @@ impl Simulation {
             true => copy.0.renew_inodes(),
             false => copy.0.remount(),
         }
-        let report = (!is_file_copy && host.process.is_some()).then(|| {
-            let (process, now) = self.get_relay(id);
-            process.spool.create_report(now)
-        });
-        let lost_ms = self.now_ms..=self.now_ms + age_ms;
         self.schedule_relay_step(id, age_ms, move |simulation| {
-            (simulation.relays.witnesses).record_disk_loss(id, lost_ms, report);
             simulation.replace_relay_disk(id, copy, 100)
         });
     }

@@ -23,12 +23,10 @@ pub(super) struct Gateways {
     /// The collectors that answered their last poll.
     healthy_nodes: BTreeSet<NodeId>,
     backoffs: StallBackoffs<NodeId>,
-    /// The collector of each batch in flight, and when it was sent.
-    deliveries: BTreeMap<u64, (NodeId, u64)>,
+    /// The collector of each batch in flight.
+    deliveries: BTreeMap<u64, NodeId>,
     /// `version` and `is_synchronized` of the latest directive.
     pub committed_state: (u64, bool),
-    /// Those of the latest directive.
-    pub successors: Vec<RelayId>,
 }
 
 impl Simulation {
@@ -46,6 +44,7 @@ impl Simulation {
                 ..RelayReport::default()
             },
             zone,
+            unix_ms: now.unix_ms,
             ..process.spool.create_sync(now)
         };
         tracing::debug!(time_ms = self.get_log_time_ms(), %id, ?sync.spool, ?status);
@@ -66,10 +65,6 @@ impl Simulation {
                     gateways.healthy_nodes.insert(node);
                     gateways.committed_state = (directive.version, directive.is_synchronized)
                         .max(gateways.committed_state);
-                    if gateways.committed_state.0 == directive.version {
-                        let names = directive.successors.iter();
-                        gateways.successors = names.map(|name| RelayId::parse_name(name)).collect();
-                    }
                     let event = Event::Directive {
                         directive: Box::new(directive),
                         requested_ms,
@@ -81,16 +76,6 @@ impl Simulation {
         }
         let poll_again = Box::new(move |simulation: &mut Self| simulation.poll_gateways(id));
         self.schedule_at(Address::Relay(id), POLL_INTERVAL_MS, poll_again);
-    }
-
-    /// Returns whether relay `id` still waits for a lost batch, or has yet to deliver overdue envelopes.
-    /// Its `/healthz` shows neither.
-    pub(super) fn is_delivery_behind(&mut self, id: RelayId) -> bool {
-        let now_ms = self.now_ms;
-        let (process, now) = self.get_relay(id);
-        let mut deliveries = process.gateways.deliveries.values();
-        deliveries.any(|&(_, sent_ms)| now_ms > sent_ms + POLL_TIMEOUT_MS)
-            || process.spool.get_status(now).overdue_envelope_count > 0
     }
 
     pub(super) fn deliver_batch(
@@ -108,7 +93,7 @@ impl Simulation {
         };
         gateways.backoffs.filter_collectors(&mut nodes, sent_ms);
         let node = *nodes.choose(&mut self.rng).expect("there is a node");
-        (self.get_relay(relay).0.gateways.deliveries).insert(id, (node, sent_ms));
+        (self.get_relay(relay).0.gateways.deliveries).insert(id, node);
         self.send_request(
             (Address::Relay(relay), Address::Node(node)),
             DELIVERY_TIMEOUT_MS,
@@ -139,7 +124,7 @@ impl Simulation {
         let gateways = &mut self.get_relay(relay).0.gateways;
         gateways.healthy_nodes.remove(&node);
         let mut deliveries = gateways.deliveries.clone();
-        deliveries.retain(|_, (other, _)| *other == node && !gateways.healthy_nodes.is_empty());
+        deliveries.retain(|_, other| *other == node && !gateways.healthy_nodes.is_empty());
         for id in deliveries.into_keys() {
             self.finish_delivery(relay, id, None);
         }

@@ -42,8 +42,6 @@ pub(crate) struct RelayHost {
     pub has_lost_data: bool,
     /// The first disk ID with which it was synchronized.
     pub disk_id: Option<u64>,
-    /// The highest disk version in its reports.
-    pub published_version: u64,
 }
 
 pub(crate) struct RelayProcess {
@@ -88,7 +86,6 @@ impl Simulation {
             restored_epochs: BTreeSet::new(),
             has_lost_data: false,
             disk_id: None,
-            published_version: 0,
         };
         self.relays.hosts.insert(id, host);
         self.relays.faults.used_ids.insert(id);
@@ -256,7 +253,7 @@ impl Simulation {
 
     fn call_peer(&mut self, relay: RelayId, id: u64, name: &str, parts: Vec<Bytes>) {
         let (request, has_file_bytes) = (Bytes::from(parts.concat()), parts.len() > 1);
-        let peer = RelayId::parse_name(name);
+        let peer = RelayId(name["relay-".len()..].parse().expect("a peer is a relay"));
         let link = (Address::Relay(relay), Address::Relay(peer));
         let serve_request = move |simulation: &mut Self, respond| {
             let (process, _) = simulation.get_relay(peer);

@@ -13,7 +13,6 @@ use asterism_spool::UploadFailure;
 use super::RelayId;
 use super::browsers::VALUES;
 use super::host::UploadResult;
-use super::witnesses::Confirmation;
 use crate::simulation::Simulation;
 use crate::workload::Report;
 
@@ -44,7 +43,6 @@ pub(crate) struct TrackedUpload {
     pub is_repeat: bool,
     /// When a relay first sent the receipt, which need not have reached the client.
     pub confirmed_ms: Option<u64>,
-    pub confirmations: Vec<Confirmation>,
 }
 
 pub(crate) struct TrackedEnvelope {
@@ -89,13 +87,11 @@ impl Simulation {
         relay: RelayId,
         result: UploadResult,
     ) {
-        let confirmation = self.create_confirmation(relay);
         let tracked = self.relays.ledger.uploads.get_mut(&receipt);
         let tracked = tracked.expect("the upload is recorded");
         match result {
             Ok(_) => {
                 tracked.confirmed_ms.get_or_insert(self.now_ms);
-                tracked.confirmations.push(confirmation);
                 for &index in &tracked.report_indexes {
                     (self.model.reports[index].acknowledged_ms).get_or_insert(self.now_ms);
                 }
@@ -175,7 +171,6 @@ impl Simulation {
             relays: Vec::new(),
             is_repeat: false,
             confirmed_ms: None,
-            confirmations: Vec::new(),
         }
     }
 

@@ -10,7 +10,6 @@ mod gateways;
 mod host;
 mod ledger;
 mod network;
-mod witnesses;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -23,7 +22,6 @@ use self::host::RelayHost;
 use self::ledger::Ledger;
 pub(crate) use self::network::Address;
 use self::network::Links;
-use self::witnesses::Witnesses;
 use crate::scenario::RelayScenario;
 use crate::simulation::Simulation;
 
@@ -34,10 +32,6 @@ pub(crate) struct RelayId(pub u8);
 impl RelayId {
     /// The number of identifiers that a run draws from.
     const COUNT: u8 = 100;
-
-    fn parse_name(name: &str) -> Self {
-        Self(name["relay-".len()..].parse().expect("a peer is a relay"))
-    }
 }
 
 impl fmt::Display for RelayId {
@@ -55,7 +49,6 @@ pub(crate) struct Relays {
     /// An epoch whose batches every collector answers with 503.
     pub unavailable_epoch: Option<Epoch>,
     pub faults: RelayFaults,
-    witnesses: Witnesses,
     /// Whether the last status had no `relay_zone_dependency`.
     is_zone_tolerant: bool,
     /// The sampled times at which overlapping faults were active, or their victims were recovering.

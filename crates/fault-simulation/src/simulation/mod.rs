@@ -50,10 +50,6 @@ pub struct Summary {
     pub redelivery_count: usize,
     /// Epochs that are marked incomplete, in a run with relays.
     pub incomplete_epoch_count: usize,
-    /// Confirmed uploads that two relays have lost while no other server could know of them.
-    pub unwitnessed_loss_count: usize,
-    /// Intact relay disks that count as lost, because nothing shows that they are no snapshots.
-    pub unwitnessed_start_count: usize,
     /// Injected faults by name.
     pub fault_counts: BTreeMap<&'static str, usize>,
 }

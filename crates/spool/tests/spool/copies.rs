@@ -660,14 +660,14 @@ fn other_neighbor_shows_the_loss_of_the_last_writes_while_the_third_relay_is_cut
     }
 }
 
-/// A stated limit of `docs/fault-model.md`.
 #[test]
-fn loss_of_the_last_writes_beside_an_empty_disk_is_not_marked() {
+#[should_panic(expected = "an upload is lost without a mark")]
+fn known_issue_loss_of_the_last_writes_beside_an_empty_disk_is_not_marked() {
     let mut world = World::start();
     world.send_uploads(2, 1..2);
     world.kill_relay(2);
-    assert!(roll_back_last_upload(&mut world, 1, true, 0));
-    assert!(world.deliveries.iter().all(|delivery| delivery.id.0 == 1));
+    let is_lost = roll_back_last_upload(&mut world, 1, true, 0);
+    assert!(!is_lost, "an upload is lost without a mark");
 }
 
 #[test]

@@ -1,0 +1,18 @@
+# The simulation excuses no fault of the relays
+
+A model-run reading of the history found that the checks had been widened where seeds failed. These four are removed:
+
+| Excuse | What it could hide |
+|---|---|
+| A receipt was taken back if no server could have witnessed its loss | A loss without a mark |
+| An intact disk could count as lost if no collector had its last version | A false mark |
+| Any mark was permitted after the loss of a zone while the cluster reported a dependency on it | A false mark |
+| A fault counted as overlapping while a relay still waited for a lost batch | A late delivery |
+
+The tests that asserted a loss, a false mark or a late value now assert the right result, and are expected failures named `known_issue_…`.
+
+## Seed 40019477 with `--relay-zones`
+
+It lost a report without a mark, in spite of the first excuse. Relays 10 and 40 returned from snapshots of 75.18 s, the receipt was at 75.83 s, and the other two relays were down.
+Relay 40 had published a later version, and took a new disk ID. Relay 10 had just started: its snapshot had version 8, which is also the last that it published.
+So it is [the rollback of both holders](relay-limits.md), and no new case. The excuse had compared the version in the relay's report, which is 0 in the first moments after a start.
