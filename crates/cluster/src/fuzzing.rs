@@ -11,7 +11,7 @@ pub fn check_frame(input: &[u8]) {
     };
     let encoded = Bytes::from(frame.encode().concat());
     match Frame::decode(&encoded) {
-        Err(FrameError::Downgraded(_)) => {}
+        Err(FrameError::Downgraded(..)) => {}
         result => assert_eq!(
             result.expect("an encoded frame decodes").encode().concat(),
             encoded

@@ -15,7 +15,7 @@ use reqwest::Method;
 use super::DirectoryArgument;
 use super::check_stop::check_stop;
 use crate::config::Config;
-use crate::files::{read_json_file, write_json_file};
+use crate::files::{populate_directory, read_json_file, write_json_file};
 use crate::input::read_toml;
 use crate::operator_client::OperatorClient;
 use crate::setup::{
@@ -203,9 +203,11 @@ fn write_new_node(
         node_directory.display(),
         plan.id
     );
-    template.write_node(directory, &plan, &members)?;
-    let path = node_directory.join(layout::PENDING_MEMBER_FILE);
-    write_json_file(&path, &plan.to_member())?;
+    populate_directory(directory, |staging| {
+        template.write_node(staging, &plan, &members)?;
+        let path = layout::get_node_directory(staging, plan.id).join(layout::PENDING_MEMBER_FILE);
+        write_json_file(&path, &plan.to_member())
+    })?;
     Ok(plan)
 }
 
@@ -249,10 +251,7 @@ fn allocate_endpoint(
 async fn remove_node(directory: &Path, id: NodeId, no_wait: bool) -> Result<()> {
     let client = OperatorClient::load(directory)?;
     let status = client.get_status().await?;
-    let collector_nodes = status.nodes.iter().filter(|node| !node.member.is_storage);
-    if collector_nodes.map(|node| node.member.id).eq([id])
-        && has_collector(&layout::get_node_directory(directory, id))
-    {
+    if has_collector(&layout::get_node_directory(directory, id)) {
         ensure!(
             has_other_collector(directory, id)?,
             "node {id} is the last collector, and `node add` copies its configuration; first run \

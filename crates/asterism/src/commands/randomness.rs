@@ -168,16 +168,24 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
 }
 
 async fn import_service(service: &RandomnessService, directory: &Path) -> Result<()> {
-    let schedule = match ClusterFile::load(directory)?.epochs {
-        Some(schedule) => schedule,
-        None => {
-            let status = OperatorClient::load(directory)?.get_status().await;
-            let status =
-                status.context("cluster.json has no epochs, so a node must tell the schedule")?;
-            status.settings.schedule
+    let known_schedule = ClusterFile::load(directory)?.epochs;
+    if let Some(schedule) = &known_schedule {
+        service.check_schedule(schedule)?;
+    }
+    match async { OperatorClient::load(directory)?.get_status().await }.await {
+        Ok(status) => {
+            service.check_schedule(&status.settings.schedule)?;
+            service.check_named_schedules(&status.settings.named_schedules)?;
         }
-    };
-    service.check_schedule(&schedule)?;
+        Err(error) if known_schedule.is_none() => {
+            return Err(
+                error.context("cluster.json has no epochs, so a node must tell the schedule")
+            );
+        }
+        Err(_) => eprintln!(
+            "No node answers, so the cluster's named schedules were not compared with the service's."
+        ),
+    }
     service.import(directory)
 }
 

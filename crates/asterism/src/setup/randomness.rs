@@ -91,6 +91,24 @@ impl RandomnessService {
         Ok(())
     }
 
+    /// Fails unless the service has each of a cluster's named `schedules`.
+    pub fn check_named_schedules(&self, schedules: &[NamedSchedule]) -> Result<()> {
+        let get_numbering = |own: &NamedSchedule| (own.id, own.origin_s, own.length_s);
+        for schedule in schedules {
+            ensure!(
+                (self.named_schedules.iter())
+                    .any(|own| get_numbering(own) == get_numbering(schedule)),
+                "the service lacks the cluster's schedule {:?}, with the ID {}, origin_s {} and length_s {}; its \
+                 operator must pass each schedule, in the cluster's order, to `asterism randomness init --schedule`",
+                schedule.name,
+                schedule.id,
+                schedule.origin_s,
+                schedule.length_s
+            );
+        }
+        Ok(())
+    }
+
     /// Records the replicas and their CAs in the cluster of `directory`.
     pub fn import(&self, directory: &Path) -> Result<()> {
         let mut file = ClusterFile::load(directory)?;

@@ -107,6 +107,14 @@ pub fn remove_replica(directory: &Path, number: usize) -> Result<()> {
                 .filter(|url| !removed_urls.contains(url)),
         )?;
     }
+    if replicas[index].config.generates_seeds {
+        let successor = &replicas[usize::from(index == 0)];
+        set_config_value(
+            &successor.directory,
+            "randomness.generates_seeds",
+            true.into(),
+        )?;
+    }
     retire_config(&replica_directory)?;
     service.urls.remove(index);
     service.publish(directory)

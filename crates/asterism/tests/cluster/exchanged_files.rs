@@ -151,3 +151,30 @@ async fn import_into_a_directory_of_an_earlier_release_asks_the_cluster_for_its_
         .run_command("randomness import randomness.json")
         .await;
 }
+
+#[tokio::test]
+async fn import_refuses_a_service_without_a_named_schedule_of_the_cluster() {
+    let cluster = TestCluster::start("--relays 0 --nodes 1 --schedule daily=1d").await;
+    let directory = &cluster.directory;
+    let mut document: Value =
+        serde_json::from_str(&directory.read_file("randomness.json")).unwrap();
+    document["named_schedules"] = json!([]);
+    directory.write_file("received.json", &document.to_string());
+    (directory.assert_failure(
+        "randomness import received.json",
+        "lacks the cluster's schedule",
+    ))
+    .await;
+    directory
+        .run_command("randomness import randomness.json")
+        .await;
+}
+
+#[tokio::test]
+async fn removal_of_a_replica_passes_on_the_generation_of_seeds() {
+    let directory = TestDirectory::new();
+    (directory.run_command("randomness init -d service --schedule daily=1d")).await;
+    (directory.run_command("randomness remove randomness-1 -d service")).await;
+    let config = directory.read_file("service/randomness-2/config.toml");
+    assert!(config.contains("generates_seeds = true"), "{config}");
+}

@@ -233,6 +233,45 @@ async fn last_collector_is_removed_only_after_its_replacement_is_added() {
 }
 
 #[tokio::test]
+async fn last_storage_node_with_a_collector_is_not_removed() {
+    let mut cluster = TestCluster::start("--nodes 1 --randomness-nodes 1 --relays 0").await;
+    cluster
+        .directory
+        .run_command("node add --role storage")
+        .await;
+    cluster.start_missing_processes().await;
+    (cluster
+        .directory
+        .assert_failure("node remove 1", "node 1 is the last collector"))
+    .await;
+}
+
+#[tokio::test]
+async fn recover_reaches_empty_nodes_whose_seed_peers_are_gone() {
+    let mut cluster = TestCluster::start("--relays 0").await;
+    Fleet::new(&cluster).await.report_once("a/b/c", 50).await;
+    cluster.kill_processes(&TestCluster::NODE_NAMES).await;
+    for name in TestCluster::NODE_NAMES {
+        let (directory, path) = (&cluster.directory, format!("{name}/config.toml"));
+        std::fs::remove_dir_all(directory.get_path(name).join("data")).unwrap();
+        let mut config: toml::Table = directory.read_file(&path).parse().unwrap();
+        config["cluster"]["seed_peers"] = toml::Value::Array(Vec::new());
+        directory.write_file(&path, &config.to_string());
+        cluster.start_process(name);
+    }
+    let run_recovery = async || {
+        cluster
+            .directory
+            .collect_output("recover --yes")
+            .await
+            .status
+            .code()
+    };
+    wait_until_equal("the exit status of `recover`", run_recovery, Some(0)).await;
+    (cluster.wait_for_field("/v1/epochs/0", "/reports/counted", 50)).await;
+}
+
+#[tokio::test]
 async fn repeated_node_add_completes_an_addition_that_was_not_recorded() {
     let cluster = TestCluster::start("--nodes 1 --randomness-nodes 1 --relays 0").await;
     let directory = &cluster.directory;

@@ -49,8 +49,9 @@ pub(crate) enum FrameError {
     #[error("frame version is {0}, expected 1 to {max}", max = FormatVersion::CURRENT)]
     Version(FormatVersion),
     /// The frame lacks fields that both nodes know, because its sender has not heard the receiver.
+    /// It has the sender's address, if the frame has a ping.
     #[error("frame is older than the common version {0}")]
-    Downgraded(FormatVersion),
+    Downgraded(FormatVersion, Option<String>),
     #[error("frame is malformed: {0}")]
     Malformed(#[from] postcard::Error),
 }
@@ -91,7 +92,14 @@ impl Frame {
         let sender_version = rest.first().copied().map_or(version, FormatVersion);
         match sender_version.min(FormatVersion::CURRENT) {
             common_version if common_version > version => {
-                Err(FrameError::Downgraded(common_version))
+                let address = frame
+                    .messages
+                    .into_iter()
+                    .find_map(|message| match message {
+                        Message::Ping(ping) => ping.address,
+                        _ => None,
+                    });
+                Err(FrameError::Downgraded(common_version, address))
             }
             _ => Ok(frame),
         }

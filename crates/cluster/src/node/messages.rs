@@ -33,9 +33,10 @@ impl Node {
         let mut frame = match Frame::decode(frame) {
             Ok(frame) if self.peers.admit_version(sender, frame.version, is_lost) => frame,
             Ok(_) => return,
-            Err(FrameError::Downgraded(version)) => {
+            Err(FrameError::Downgraded(version, address)) => {
                 // The ping that this node sends next shows its version.
                 self.peers.admit_version(sender, version, is_lost);
+                (self.peers).record_downgraded_ping(sender, address, self.context.now_ms());
                 return;
             }
             Err(error) => return tracing::warn!(%sender, %error, "ignoring a frame"),

@@ -15,6 +15,8 @@ use crate::metadata::{Metadata, Placement};
 use crate::time::Interval;
 use crate::version::OLDEST_PEER_VERSION;
 
+/// Covers the dial of a node that has sent only a downgraded ping, and its next ping.
+const DOWNGRADED_ADDRESS_LIFETIME_MS: u64 = 10_000;
 /// Each node sends about this many pings a second, within the bounds on the interval.
 const PING_RATE_PER_S: u64 = 100;
 const PING_INTERVAL_MS: (u64, u64) = (250, 2000);
@@ -60,6 +62,8 @@ struct Peer {
     verified_boot_id: Option<u64>,
     /// The protocol version that the peer's last frame showed.
     version: Option<FormatVersion>,
+    /// The address in the last ping that was too old to be accepted, and when that arrived.
+    downgraded_ping: Option<(String, u64)>,
     /// True if a recovery had removed the peer at its last frame.
     is_lost: bool,
     /// The link probes since the last reply in time, or since the peer was down.
@@ -332,10 +336,24 @@ impl PeerTable {
                 addresses.entry(node).or_insert_with(|| address.clone());
             }
         }
+        for (&node, peer) in &self.nodes {
+            if let Some((address, time_ms)) = &peer.downgraded_ping
+                && context.now_ms() < time_ms + DOWNGRADED_ADDRESS_LIFETIME_MS
+            {
+                addresses.entry(node).or_insert_with(|| address.clone());
+            }
+        }
         addresses.remove(&self.node_id);
         if addresses != self.addresses {
             self.addresses = addresses.clone();
             context.actions.push_back(Action::SetPeers(addresses));
+        }
+    }
+
+    /// The sender raises its version only after an answer, and an empty disk may lack its address.
+    pub fn record_downgraded_ping(&mut self, sender: NodeId, address: Option<String>, now_ms: u64) {
+        if let Some(address) = address {
+            self.nodes.entry(sender).or_default().downgraded_ping = Some((address, now_ms));
         }
     }
 
