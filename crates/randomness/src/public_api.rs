@@ -172,7 +172,7 @@ async fn read_elements(request: Request) -> Result<Bytes, Problem> {
 }
 
 pub(crate) fn check_health(replica: &SharedReplica) -> Result<Response, Problem> {
-    replica.get_keys_document()?;
+    replica.check_health()?;
     Ok(build_response("text/plain", "ok\n"))
 }
 
@@ -207,6 +207,7 @@ impl From<KeyError> for Problem {
             | KeyError::MissingState
             | KeyError::Unseeded
             | KeyError::Unsaved
+            | KeyError::ForeignState
             | KeyError::Unverified(_)
             | KeyError::Unconfirmed { .. } => build_unavailable(error),
         }

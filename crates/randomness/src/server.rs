@@ -1,7 +1,7 @@
 //! One replica's listeners and background tasks.
 
 use std::convert::Infallible;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
@@ -18,9 +18,9 @@ use crate::admin::{AdminApi, Peers};
 use crate::gap_store::GapStore;
 use crate::metrics::{RequestMetrics, StatusMetrics};
 use crate::public_api::PublicApi;
-use crate::replica::{KeyError, Replica};
+use crate::replica::{KeyError, Replica, STATE_FILE_NAME};
 use crate::setup::open_disk;
-use crate::{Clock, RandomnessConfig, Result, SystemClock};
+use crate::{Clock, RandomnessConfig, RandomnessError, Result, SystemClock};
 
 /// An idle replica destroys a key at most this long after its epoch ends.
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
@@ -71,10 +71,11 @@ impl Server {
             clock,
         } = self;
         config.validate()?;
+        check_stored_schedules(&config, data_directory)?;
         let open_replica = |schedule: Schedule| {
             let directory = match schedule.id.is_default() {
                 true => data_directory.to_owned(),
-                false => data_directory.join(format!("schedule-{}", schedule.id)),
+                false => get_schedule_directory(data_directory, schedule.id),
             };
             Replica::open(
                 &config,
@@ -154,6 +155,25 @@ impl Server {
     }
 }
 
+fn get_schedule_directory(data_directory: &Path, id: ScheduleId) -> PathBuf {
+    data_directory.join(format!("schedule-{id}"))
+}
+
+/// Nothing would advance the seed of a schedule that `config` lacks, so it would yield ended keys.
+fn check_stored_schedules(config: &RandomnessConfig, data_directory: &Path) -> Result<()> {
+    let ids = (1..=ScheduleId::MAX.number()).filter_map(|number| number.try_into().ok());
+    for id in ids.filter(|&id| config.named_schedules.iter().all(|each| each.id != id)) {
+        let directory = get_schedule_directory(data_directory, id);
+        if directory.join(STATE_FILE_NAME).exists() {
+            return Err(RandomnessError::Config(format!(
+                "named_schedules lacks id {id}, but {} has the seed of that schedule; use the service's current config.toml",
+                directory.display()
+            )));
+        }
+    }
+    Ok(())
+}
+
 /// A replica's keys of each schedule. They are brought up to the current time whenever they are locked.
 pub(crate) struct SharedReplica {
     /// By schedule ID.
@@ -184,10 +204,28 @@ impl SharedReplica {
 
     pub fn get_key(&self, epoch: Epoch) -> Result<Arc<ServerKey>, KeyError> {
         let replica = self.lock_schedule(epoch.schedule_id());
-        replica.ok_or(KeyError::NotStarted(epoch))?.get_key(epoch)
+        let result = replica.map_or(Err(KeyError::NotStarted(epoch)), |each| each.get_key(epoch));
+        // Relays check a replica's health with a request for the last epoch.
+        if let Err(KeyError::NotStarted(_)) = result {
+            self.check_health()?;
+        }
+        result
     }
 
-    /// A named schedule that only waits for the peers is left out, so that adding one stops no replica.
+    /// Fails unless it serves the current key of each schedule. A named schedule without any key is left
+    /// out, so that adding one stops no replica.
+    pub fn check_health(&self) -> Result<(), KeyError> {
+        for replica in self.iterate_schedules() {
+            let is_named = !replica.schedule().id.is_default();
+            match replica.check_keys() {
+                Err(KeyError::MissingState | KeyError::Unseeded) if is_named => {}
+                result => result?,
+            }
+        }
+        Ok(())
+    }
+
+    /// A named schedule that only waits for the peers is left out, so that the others stay usable.
     pub fn get_keys_document(&self) -> Result<KeysDocument, KeyError> {
         let mut document = self.lock().get_keys_document()?;
         for entry in &self.replicas[1..] {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use asterism_envelope::{EnvelopeKey, EpochConfiguration, SigningKey};
-use asterism_protocol::{Epoch, EpochSchedule, PublicKeyBytes, Slot};
+use asterism_protocol::{Epoch, EpochSchedule, PublicKeyBytes, Schedule, ScheduleId, Slot};
 use asterism_relay::{ConfigurationCache, ConfigurationFault};
 use asterism_spool::Now;
 
@@ -233,4 +233,42 @@ fn relay_that_was_down_during_a_reseed_never_serves_the_outdated_key() {
     assert_eq!(served, Err(ConfigurationFault::Missing));
     assert_eq!(cache.offer_randomness_key((0, 2), EPOCH_S + 60), Ok(2));
     assert_eq!(cache.offer_randomness_key((0, 3), EPOCH_S + 600), Ok(2));
+}
+
+#[test]
+fn named_schedule_that_was_served_must_have_its_current_document() {
+    let (mut cache, id) = (TestCache::new(), ScheduleId::try_from(1).unwrap());
+    let schedule = Schedule {
+        id,
+        origin_s: build_time(0).unix_ms / 1000,
+        length_s: 86_400,
+        grace_period_s: 3600,
+    };
+    let build_named_configuration = |index, key_byte| EpochConfiguration {
+        schedule,
+        epoch: id.get_epoch(index),
+        ..build_configuration((0, 0, 5, key_byte))
+    };
+    let check_schedules = |cache: &mut TestCache, elapsed_s| {
+        cache
+            .0
+            .serve_documents(build_time(elapsed_s), drop)
+            .unwrap();
+        cache.0.check_named_schedules(build_time(elapsed_s))
+    };
+    // A schedule that is being added has no document yet.
+    cache.0.observe_epochs([id.get_epoch(0)]);
+    assert_eq!(check_schedules(&mut cache, 0), Ok(vec![]));
+    cache.offer_document(build_named_configuration(0, 1), 0);
+    assert_eq!(check_schedules(&mut cache, 0), Ok(vec![id.get_epoch(0)]));
+    let expected = Err(ConfigurationFault::MissingNamed(id));
+    assert_eq!(check_schedules(&mut cache, 86_400), expected);
+    cache.offer_document(build_named_configuration(1, 1), 86_400);
+    assert_eq!(
+        check_schedules(&mut cache, 86_400),
+        Ok(vec![id.get_epoch(1)])
+    );
+    cache.offer_document(build_named_configuration(1, 2), 86_400);
+    let expected = Err(ConfigurationFault::Conflict(id.get_epoch(1)));
+    assert_eq!(check_schedules(&mut cache, 86_400), expected);
 }

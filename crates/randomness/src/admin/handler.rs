@@ -49,7 +49,9 @@ impl AdminApi {
     }
 
     fn encode_metrics(&self) -> Response {
-        let status = self.replica.lock().get_status();
+        let mut status = self.replica.lock().get_status();
+        status.unavailable_reason =
+            (self.replica.check_health().err()).map(|error| error.to_string());
         self.metrics
             .record_status(&status, self.peers.count_reachable());
         build_metrics_response(&self.registry)

@@ -4,6 +4,7 @@
 mod clock;
 mod keyring;
 mod keys;
+mod lineage;
 mod seed_marker;
 mod state_file;
 #[cfg(test)]
@@ -25,6 +26,7 @@ use self::clock::{ConfirmedClock, PeerTime};
 use self::keyring::{Chain, Keyring};
 pub(crate) use self::keyring::{ChainId, SecretBytes, generate_secret_bytes};
 use self::keys::Keys;
+use self::lineage::{Lineage, adopt_service_id, remove_foreign_updates};
 pub(crate) use self::seed_marker::create_seed_marker;
 use self::seed_marker::{has_seed_marker, remove_seed_marker};
 pub(crate) use self::state_file::{STATE_FILE_NAME, StoredState};
@@ -50,6 +52,8 @@ pub(crate) struct Replica {
     /// The file holds an ended seed, or lacks a chain.
     has_unsaved_keys: bool,
     has_seed_marker: bool,
+    /// Since the start, a peer has answered with another service's state, and none with this one's.
+    may_be_foreign: bool,
     /// A write that has timed out. No other starts until it has ended.
     running_save: Option<RunningSave>,
     /// A write has failed or timed out, and none has succeeded since. No request waits for a retry.
@@ -74,6 +78,7 @@ pub(crate) struct PeerUpdate {
     lacks_keys: bool,
     /// The sender may lack a reseed.
     is_unverified: bool,
+    lineage: Lineage,
 }
 
 /// Why a replica does not provide a key.
@@ -93,6 +98,11 @@ pub(crate) enum KeyError {
     Unseeded,
     #[error("this replica cannot write its state file")]
     Unsaved,
+    #[error(
+        "this replica and a peer have the key states of different services; stop the one with the \
+         wrong data directory, and delete that directory"
+    )]
+    ForeignState,
     #[error(
         "this replica has reached no peer with a state since its start, so its keys after epoch {0} \
          may lack a reseed; it waits for a peer or for `randomness confirm-epoch`"
@@ -140,9 +150,11 @@ impl Replica {
             false => config.generates_seeds || !has_peers,
         };
         let can_obtain_state = has_peers || has_seed_marker;
+        // Without a marker file, a damaged state is no interrupted first write. A new seed would change the keys.
+        let can_replace_state = has_peers || (has_seed_marker && schedule.id.is_default());
         let mut state = match StoredState::load(&*disk) {
             Ok(None) if !can_obtain_state => return Err(RandomnessError::MissingState),
-            Err(error) if error.is_corrupt() && can_obtain_state => {
+            Err(error) if error.is_corrupt() && can_replace_state => {
                 tracing::warn!(%error, "the key state will be replaced");
                 None
             }
@@ -179,6 +191,7 @@ impl Replica {
             keys: None,
             has_unsaved_keys: false,
             has_seed_marker,
+            may_be_foreign: false,
             running_save: None,
             has_save_failed: false,
             save_timeout: None,
@@ -220,6 +233,11 @@ impl Replica {
         Ok(key.clone())
     }
 
+    /// Fails unless it serves the current epoch's key.
+    pub fn check_keys(&self) -> Result<(), KeyError> {
+        self.get_current_keys().map(drop)
+    }
+
     pub fn get_keys_document(&self) -> Result<KeysDocument, KeyError> {
         let keys = self.get_current_keys()?;
         let mut document = keys.document.clone();
@@ -257,6 +275,8 @@ impl Replica {
             lacks_keys: self.keys.is_none(),
             is_unverified: (self.keys.as_ref())
                 .is_some_and(|keys| keys.state.last_verified_epoch.is_some()),
+            lineage: (self.keys.as_ref())
+                .map_or_else(Lineage::default, |keys| Lineage::new(&keys.state)),
         }
     }
 
@@ -268,9 +288,15 @@ impl Replica {
 
     /// Takes the seeds of one poll of all peers, with `None` for each that is unreachable.
     pub fn merge_updates(&mut self, updates: Vec<Option<PeerUpdate>>) {
-        let is_complete = updates.iter().all(Option::is_some);
+        let has_all_answers = updates.iter().all(Option::is_some);
         let updates = updates.into_iter().flatten();
-        let updates = Vec::from_iter(updates.filter(|update| !update.lacks_keys));
+        let mut updates = Vec::from_iter(updates.filter(|update| !update.lacks_keys));
+        let state = self.keys.as_ref().map(|keys| &keys.state);
+        let has_foreign_peer = remove_foreign_updates(state, &mut updates);
+        // Such a peer counts as down. A replica that a peer has verified since its start is not the wrong one.
+        let is_complete = has_all_answers && !has_foreign_peer;
+        self.may_be_foreign |=
+            has_foreign_peer && state.is_some_and(|state| state.last_verified_epoch.is_some());
         // A reseed skips one replica at most, so any two states together have every reseed. An empty
         // replica copies nothing less, because its copy would count as the second state.
         let has_every_reseed = is_complete
@@ -279,12 +305,14 @@ impl Replica {
         if !has_every_reseed {
             return;
         }
-        self.insert_chains(
-            updates
-                .into_iter()
-                .flat_map(|update| update.chains)
-                .collect(),
-        );
+        let (chains, lineages): (Vec<_>, Vec<_>) = (updates
+            .into_iter()
+            .map(|update| (update.chains, update.lineage)))
+        .unzip();
+        self.insert_chains(chains.into_iter().flatten().collect());
+        if let Some(keys) = &mut self.keys {
+            adopt_service_id(&mut keys.state, &lineages, is_complete);
+        }
         self.mark_keys_verified();
         if is_complete && self.has_seed_marker && self.keys.is_none() {
             tracing::info!("generating the first seed, because no replica has one");
@@ -410,6 +438,7 @@ impl Replica {
 
     /// A crash before the next save only repeats the verification.
     fn mark_keys_verified(&mut self) {
+        self.may_be_foreign = false;
         if let Some(keys) = &mut self.keys {
             keys.state.last_verified_epoch = None;
         }
@@ -448,6 +477,8 @@ impl Replica {
     }
 
     fn install_state(&mut self, mut state: StoredState) -> Result<()> {
+        let first_chain = (state.keyring.chains()).find(|chain| chain.id.generation == 0);
+        state.service_id = state.service_id.or(first_chain.map(|chain| chain.id.nonce));
         state.keyring.advance_to(self.get_confirmed_epoch());
         tracing::info!(epoch = %state.keyring.epoch(), seed_generation = state.keyring.generation(), "derived epoch key");
         self.keys = Some(Keys::new(state, self.get_agreed_epoch()));
@@ -473,6 +504,9 @@ impl Replica {
     }
 
     fn get_saved_keys(&self) -> Result<&Keys, KeyError> {
+        if self.may_be_foreign {
+            return Err(KeyError::ForeignState);
+        }
         if self.has_unsaved_keys {
             return Err(KeyError::Unsaved);
         }

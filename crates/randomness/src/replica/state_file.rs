@@ -33,6 +33,8 @@ pub(crate) struct StoredState {
     pub(super) last_verified_epoch: Option<Epoch>,
     /// How far a peer's clocks have drifted ahead. Releases up to 0.3.0 wrote zeros here.
     pub(super) peer_drift_ms: u64,
+    /// The nonce of the first chain, which outlasts the reseeds. Releases up to 0.4.0-dev wrote zeros here.
+    pub(super) service_id: Option<u64>,
 }
 
 impl StoredState {
@@ -58,6 +60,7 @@ impl StoredState {
             keyring: Keyring::new(chain),
             last_verified_epoch: None,
             peer_drift_ms: 0,
+            service_id: None,
         }
     }
 

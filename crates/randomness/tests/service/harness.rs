@@ -131,6 +131,13 @@ impl TestReplica {
         task.await.unwrap().unwrap();
     }
 
+    /// Returns the error with which the server refuses to start.
+    pub async fn fetch_start_error(&mut self) -> String {
+        self.start_server();
+        let task = tokio::time::timeout(Duration::from_secs(30), self.task.take().unwrap().1);
+        task.await.unwrap().unwrap().unwrap_err().to_string()
+    }
+
     pub async fn wait_for_health(&self, expected_status: u16) {
         let poll = async {
             while self.send_get("/healthz").await.status() != expected_status {

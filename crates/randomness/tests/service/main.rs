@@ -2,6 +2,7 @@
 
 mod evaluation;
 mod harness;
+mod schedules;
 
 use std::collections::BTreeSet;
 use std::num::NonZeroU8;

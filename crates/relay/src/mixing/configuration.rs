@@ -64,6 +64,9 @@ pub enum ConfigurationFault {
     /// No collector has sent the document.
     #[error("the relay has no configuration of the current epoch")]
     Missing,
+    /// The same for a named schedule.
+    #[error("the relay has no configuration of the current epoch of schedule {0}")]
+    MissingNamed(ScheduleId),
     /// Clients keep an epoch's first keys, and an upload does not name them, so none may count.
     #[error("a collector has changed the schedule or the keys of epoch {0}")]
     Conflict(Epoch),
@@ -158,6 +161,22 @@ impl ConfigurationCache {
             notify_spool(entry.configuration.clone());
         }
         Ok((epoch, entry.document.clone()))
+    }
+
+    /// Returns the current epoch of each named schedule that the relay has served. Fails if it now lacks
+    /// the document of one, which [`Self::serve_documents`] leaves out for the other schedules' sake.
+    pub fn check_named_schedules(&self, now: Now) -> Result<Vec<Epoch>, ConfigurationFault> {
+        let is_served = |id: &ScheduleId| {
+            (self.entries.range(id.get_epochs())).any(|(_, entry)| entry.is_pinned)
+        };
+        let ids = self.iterate_ids().skip(1).filter(is_served);
+        let check_epoch = |epoch| match self.has_document(epoch) {
+            true => self.check_keys(epoch).map(|()| epoch),
+            false => Err(ConfigurationFault::MissingNamed(epoch.schedule_id())),
+        };
+        (ids.filter_map(|id| self.get_current_epoch(id, now))
+            .map(check_epoch))
+        .collect()
     }
 
     /// Fails if the collectors no longer have the keys that clients use in `epoch`.

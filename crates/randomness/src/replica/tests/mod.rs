@@ -13,6 +13,7 @@ use super::*;
 
 mod clocks;
 mod reseeds;
+mod services;
 
 const HOUR_MS: i64 = 3_600_000;
 const DAY_MS: i64 = 24 * HOUR_MS;
