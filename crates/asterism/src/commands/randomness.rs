@@ -128,10 +128,12 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             ))
         }
         Arguments::Status(replica) => {
+            // A peer that is down must not hide the later schedules.
+            let mut result = Ok(());
             for (_, client) in replica.create_clients()? {
-                print_statuses(&client).await?;
+                result = result.and(print_statuses(&client).await);
             }
-            Ok(())
+            result
         }
         Arguments::ConfirmEpoch { replica, epoch } => {
             // The default schedule's epoch confirms the clock, which all schedules share.
