@@ -27,4 +27,4 @@ that an earlier process recorded before the epoch's first session.
 **Limit.** A clock that was ahead at the recording and is right after the restart can still move a value that it dated in the new epoch, if no session ran in between.
 A recording 1 hour before the rollover with a clock that is 3 hours ahead, and one 2 hours after it with a correct clock, give the next process the same store, clock and responses. Only the second value may count.
 Dropping both would lose the value of every client that records, exits and delivers in its next run. A stored boot ID and uptime could tell them apart within one boot, but not across a reboot or in a browser; that was not attempted.
-`single_value_counts_in_its_recorded_epoch_after_a_correction_between_runs` runs both cases.
+It was [built later](single-values-at-the-end-of-an-epoch.md), and that entry names the tests of both cases.

@@ -23,6 +23,15 @@ export class RedundantEntries {
     this.entries.set(entry.id, { entry, enableCount });
   }
 
+  /** Removes the oldest entry of a metric, if it has one. */
+  evictEntry(metricId: string): void {
+    for (const [id, { entry }] of this.entries) {
+      if (entry.metricId !== metricId) continue;
+      this.entries.delete(id);
+      return;
+    }
+  }
+
   /** Inserts copies into `data`, and returns the IDs for `extractEntries`. */
   insertEntries(data: StateData): string[] {
     const storedIds = new Set(data.entries.map(({ id }) => id));

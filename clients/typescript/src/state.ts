@@ -178,7 +178,7 @@ export class State {
       this.listPendingEntries().filter(({ metricId }) => metricId === metric.id).length >=
         maxPendingCount;
     if (isFull()) this.removeExpiredData(nowMs);
-    if (isFull()) {
+    if (isFull() && !this.evictSingleValue(metric)) {
       throw new ClientError(
         "queue_full",
         `the queue of metric ${metric.name} has reached maxPendingCount ${maxPendingCount}`,
@@ -610,6 +610,24 @@ export class State {
     this.dropEntries("epoch_closed", (entry) => hasEpoch(entry) && entry.isRefused === true);
     this.dropEntries("unconfirmed", hasEpoch);
     this.removeUnusedEpochs();
+  }
+
+  /**
+   * Makes room in the full queue of `metric`, so that it does not refuse the next epoch's first value.
+   * Returns whether it has removed a value that follows another one of its epoch.
+   */
+  private evictSingleValue(metric: Metric): boolean {
+    if (metric.mode === "all_values") return false;
+    const schedule = findSchedule(this.config.schedules, metric);
+    const queue = this.listPendingEntries().filter(({ metricId }) => metricId === metric.id);
+    const epochs = queue.map(({ recordedMs }) => schedule.getEpoch(recordedMs));
+    const evicted = queue.find(
+      ({ epoch, isRedundant }, index) =>
+        epoch === undefined && (isRedundant ?? epochs[index - 1] === epochs[index]),
+    );
+    if (evicted?.isRedundant) this.removeUnsealedEntries(new Set([evicted.id]));
+    else this.dropEntries("already_recorded", (entry) => entry === evicted);
+    return evicted !== undefined;
   }
 
   /** Keeps at most one measurement of a metric with one value per epoch. */

@@ -58,15 +58,17 @@ export class StoredState {
   keepRedundant(recordings: Recording[], nowMs: number): boolean {
     const { latest, unsaved, redundant } = this;
     if (recordings.length === 0) return true;
-    if (!latest || unsaved || redundant.size + recordings.length >= this.config.maxPendingCount)
-      return false;
+    if (!latest || unsaved) return false;
     const entries: Entry[] = [];
     for (const { metric, values } of recordings) {
       const entry = metric.aggregate ? undefined : latest.state.createEntry(metric, values, nowMs);
       if (!entry?.isRedundant) return false;
       entries.push(entry);
     }
-    for (const entry of entries) redundant.addEntry(entry, latest.enableCount);
+    for (const entry of entries) {
+      if (redundant.size >= this.config.maxPendingCount) redundant.evictEntry(entry.metricId);
+      redundant.addEntry(entry, latest.enableCount);
+    }
     return true;
   }
 

@@ -123,7 +123,9 @@ impl ClientCore {
         if partition.count_pending(metric) >= max_count {
             partition.expire_measurements(has_budget, None, now_ms, &mut self.drops);
         }
-        if partition.count_pending(metric) >= max_count {
+        if partition.count_pending(metric) >= max_count
+            && !partition.evict_single_value(metric, &mut self.drops)
+        {
             return Err(ClientError::QueueFull(max_count));
         }
         let is_single_value = metric.mode() != Mode::AllValues;

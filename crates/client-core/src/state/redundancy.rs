@@ -11,7 +11,8 @@ use std::collections::{BTreeMap, VecDeque};
 use asterism_protocol::{Metric, MetricId, Mode};
 use serde::{Serialize, Serializer};
 
-use super::{Entry, Partition};
+use super::{Drops, Entry, Partition};
+use crate::DropReason;
 use crate::sealing::derive_mark;
 
 impl Partition {
@@ -26,6 +27,28 @@ impl Partition {
             && self.schedule.epoch_at(now_ms) == epoch
             && (state.secret.as_deref().is_some_and(is_marked)
                 || entries.any(|entry| entry.epoch == Some(epoch)))
+    }
+
+    /// Makes room in the full queue of `metric`, so that it does not refuse the next epoch's first value.
+    /// Returns whether it has removed a value that follows another one of its epoch.
+    pub fn evict_single_value(&mut self, metric: &Metric, drops: &mut Drops) -> bool {
+        let queue = self.queues.get_mut(&metric.id());
+        let Some(queue) = queue.filter(|_| metric.mode() != Mode::AllValues) else {
+            return false;
+        };
+        let get_epoch = |entry: &Entry| entry.recorded_ms.map(|ms| self.schedule.epoch_at(ms));
+        let is_evictable = |&index: &usize| {
+            let (previous, entry) = (index.checked_sub(1).map(|own| &queue[own]), &queue[index]);
+            entry.epoch.is_none()
+                && (entry.is_redundant || previous.map(get_epoch) == Some(get_epoch(entry)))
+        };
+        let index = (0..queue.len()).find(is_evictable);
+        let Some(entry) = index.and_then(|index| queue.remove(index)) else {
+            return false;
+        };
+        // A notice is stored until the application has it, and a redundant value must cause no write.
+        drops.extend((!entry.is_redundant).then_some((metric.id(), DropReason::AlreadyRecorded)));
+        true
     }
 }
 
