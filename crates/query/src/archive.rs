@@ -4,10 +4,12 @@
 //! appears atomically and has the same content on every node, so nodes need no coordination.
 //! If `EPOCH/` has results that an incomplete epoch lacks, that epoch is in `EPOCH/_remaining/`.
 //! A file that may have other results than the cluster's is copied to `_replaced/` before a write.
+//! So is one with a row that has been hidden since, and a file that lacks an unhidden row is rewritten.
 
+mod hidden_rows;
 mod s3_checksums;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,6 +27,7 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
 
+use self::hidden_rows::{compare_hidden_rows, digest_hidden_rows};
 use self::s3_checksums::ChecksumStore;
 use crate::documents::{EpochDocument, MetricReports};
 use crate::export::{ExportOptions, start_export};
@@ -52,8 +55,11 @@ pub struct Archive {
 /// What a directory of the archive holds, relative to the cluster's results of an epoch.
 enum DirectoryState {
     NoManifest,
-    /// It has the same results, in files that are damaged or have outdated labels.
-    Outdated,
+    /// It has the same results, in files that are damaged, have outdated labels or lack unhidden rows.
+    Outdated {
+        /// Whether a file may have a row that is hidden now, so that a new file would lack it.
+        has_hidden_rows: bool,
+    },
     /// It has different results that are not larger, of another close or another cluster.
     Superseded,
     Current,
@@ -92,6 +98,9 @@ struct ArchivedFile {
     metric: Metric,
     /// A file without rows has no other record of the metric's totals.
     reports: Option<MetricReports>,
+    /// Identifies the rows that were hidden, and that the file therefore lacks.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    hidden_row_digests: BTreeSet<String>,
 }
 
 impl Archive {
@@ -146,7 +155,12 @@ impl Archive {
             directory = build_path(&directory, REMAINING_DIRECTORY);
             state = (self.compare_directory(&directory, source, &epoch, true)).await?;
         }
-        let mut keeps_replaced = !matches!(state, DirectoryState::Outdated);
+        let mut keeps_replaced = !matches!(
+            state,
+            DirectoryState::Outdated {
+                has_hidden_rows: false
+            }
+        );
         match state {
             DirectoryState::Current | DirectoryState::HasOtherResults { includes_own: true } => {
                 return Ok(());
@@ -179,6 +193,7 @@ impl Archive {
         for source in source.list_metrics() {
             let (metric, reports) = (source.metric().clone(), source.read_reports().await?);
             let name = self.format_file_name(&metric);
+            let hidden_row_digests = digest_hidden_rows(&source);
             let chunks =
                 start_export(&self.scan_pool, source, self.create_export_options()).await?;
             let content =
@@ -189,6 +204,7 @@ impl Archive {
                 size_bytes: content.size_bytes,
                 metric,
                 reports,
+                hidden_row_digests,
             });
         }
         let manifest = Manifest {
@@ -268,7 +284,9 @@ impl Archive {
         let pairs = own_digests.iter().zip(&manifest.result_digests);
         let pairs = pairs.filter(|(own, archived)| own.is_some() && archived.is_some());
         let equal_count = (pairs.clone().filter(|(own, archived)| own == archived)).count();
-        let includes_own = equal_count == own_digests.iter().flatten().count();
+        let (lacks_unhidden_rows, has_hidden_rows) = compare_hidden_rows(source, &manifest.files);
+        let includes_own =
+            equal_count == own_digests.iter().flatten().count() && !lacks_unhidden_rows;
         let has_other_digest = equal_count < pairs.count();
         let is_incomplete = expected.summary.is_incomplete;
         // The cluster has lost result files since, so it must not replace the only complete copy.
@@ -296,9 +314,10 @@ impl Archive {
             has_same_results,
             "{path} describes other results; each cluster needs its own archive location"
         );
-        match manifest.has_labels && (was_incomplete || !is_incomplete) && damaged_path.is_none() {
+        let has_current_labels = manifest.has_labels && (was_incomplete || !is_incomplete);
+        match has_current_labels && damaged_path.is_none() && !lacks_unhidden_rows {
             true => Ok(DirectoryState::Current),
-            false => Ok(DirectoryState::Outdated),
+            false => Ok(DirectoryState::Outdated { has_hidden_rows }),
         }
     }
 

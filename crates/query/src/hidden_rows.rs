@@ -4,6 +4,7 @@
 //! may order their attributes differently, so a row is matched by the names of its attributes.
 
 use std::collections::BTreeSet;
+use std::hash::{DefaultHasher, Hash, Hasher};
 
 use asterism_cluster_api::ClusterView;
 use asterism_protocol::Metric;
@@ -26,6 +27,17 @@ pub(crate) fn list_hidden_patterns(view: &ClusterView, metric: &Metric) -> BTree
         patterns.extend(rows.filter_map(|row| convert_row(row, version, metric)));
     }
     patterns
+}
+
+/// Returns a number that changes with the result of [`list_hidden_patterns`] for any metric.
+pub(crate) fn hash_hidden_rows(view: &ClusterView) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    if (view.metric_records.values()).any(|record| !record.hidden_rows.is_empty()) {
+        for (id, record) in view.metric_records.iter() {
+            (id, &record.hidden_rows, &record.annotations.supersedes).hash(&mut hasher);
+        }
+    }
+    hasher.finish()
 }
 
 /// Returns `metric`, then each of `metrics` that `supersedes` connects with it in either direction.

@@ -19,7 +19,8 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::archive::Archive;
-use crate::source::{EpochSource, get_ready_view, list_closed_epochs};
+use crate::hidden_rows::hash_hidden_rows;
+use crate::source::{EpochSource, fetch_confirmed_view, get_ready_view, list_closed_epochs};
 use crate::{ArchiveConfig, OperatorConfig};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -32,8 +33,8 @@ const CAUSE_PROPAGATION_TIME: Duration = Duration::from_secs(3);
 const OPTIONAL_ARCHIVE_TIMEOUT: Duration = Duration::from_secs(90);
 const ARCHIVE_SERVICE: &str = "archive";
 
-/// What can change in a closed epoch: `is_incomplete` and `restored_shard_count`.
-type ResultVersion = (bool, Option<u16>);
+/// What can change in a closed epoch: `is_incomplete`, `restored_shard_count`, and a hash of the hidden rows.
+type ResultVersion = (bool, Option<u16>, u64);
 
 pub struct Retention {
     cluster: Arc<dyn Cluster>,
@@ -306,7 +307,11 @@ impl Retention {
         last_epoch: Epoch,
         required: RequiredArchives,
     ) -> Result<()> {
-        let view = get_ready_view(self.cluster.as_ref())?;
+        // This node's metadata may lack a row that was just unhidden through another node.
+        let view = match fetch_confirmed_view(self.cluster.as_ref()).await {
+            Some(view) => view,
+            None => get_ready_view(self.cluster.as_ref())?,
+        };
         // An epoch that is not closed in this view could close before the command commits.
         ensure!(
             last_epoch < view.next_epoch,
@@ -371,9 +376,17 @@ impl Retention {
 /// Returns the closed epochs in ascending order, or none while the node is not ready.
 fn list_result_versions(view: &ClusterView) -> Vec<(Epoch, ResultVersion)> {
     let epochs = list_closed_epochs(view).into_iter();
+    let hidden_rows_hash = hash_hidden_rows(view);
     let get_version = |epoch| {
         let record = &view.epochs[&epoch];
-        (epoch, (record.is_incomplete, record.restored_shard_count))
+        (
+            epoch,
+            (
+                record.is_incomplete,
+                record.restored_shard_count,
+                hidden_rows_hash,
+            ),
+        )
     };
     epochs.filter(|_| view.is_ready).map(get_version).collect()
 }

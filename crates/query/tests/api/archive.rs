@@ -587,6 +587,51 @@ async fn archive_of_an_earlier_release_gains_the_labels() {
     assert!(read_first_row(&directory).contains(r#"reports: 71, metric: "usage", epoch: 5"#));
 }
 
+fn set_hidden_value(fixture: &Fixture, value: Option<&str>) {
+    let rows = value.map(|value| vec![value.into()]).into_iter().collect();
+    crate::plaintext::update_record(fixture, |record| record.hidden_rows = rows);
+}
+
+fn has_archived_row(path: &Path) -> bool {
+    !parse_parquet(fs::read(path).unwrap().into()).is_empty()
+}
+
+#[tokio::test]
+async fn unhidden_row_returns_to_the_archive() {
+    for has_expiry in [false, true] {
+        let fixture = start_with_archive(None).await;
+        set_hidden_value(&fixture, Some("x"));
+        close_and_archive_epoch(&fixture, 5).await;
+        let path = fixture.directory.path().join("archive/5/usage.parquet");
+        assert!(!has_archived_row(&path));
+        set_hidden_value(&fixture, None);
+        match has_expiry {
+            true => assert_eq!(expire_results(&fixture, 5).await.status(), 204),
+            false => wait_until(async || has_archived_row(&path)).await,
+        }
+        assert!(has_archived_row(&path));
+    }
+}
+
+#[tokio::test]
+async fn rewrite_keeps_a_copy_of_a_row_that_was_hidden_after_the_first_write() {
+    let fixture = start_with_archive(None).await;
+    close_and_archive_epoch(&fixture, 5).await;
+    let directory = fixture.directory.path().join("archive/5");
+    set_hidden_value(&fixture, Some("x"));
+    fs::remove_file(directory.join("unused.parquet")).unwrap();
+    assert_eq!(expire_results(&fixture, 5).await.status(), 204);
+    assert!(!has_archived_row(&directory.join("usage.parquet")));
+    let mut copies = fs::read_dir(directory.join("_replaced"))
+        .unwrap()
+        .map(|entry| entry.unwrap().path());
+    assert!(
+        copies.any(
+            |path| path.to_str().unwrap().ends_with("usage.parquet") && has_archived_row(&path)
+        )
+    );
+}
+
 fn read_manifest(directory: &Path) -> Value {
     serde_json::from_slice(&fs::read(directory.join("manifest.json")).unwrap()).unwrap()
 }
