@@ -15,5 +15,5 @@ These are replicated rules, so they apply to epochs of cluster version 4. A dige
 
 **Cost.** The checkpoint has the work per class and metric.
 
-**Not fixed.** Three invalid shares can keep a value of 50 valid ones sealed until it has 53. Finding 50 among 53 takes 23,426 trial keys, and any fixed search depth
+**Not fixed here,** but in part by the [deep search](deep-search.md). Three invalid shares can keep a value of 50 valid ones sealed until it has 53. Finding 50 among 53 takes 23,426 trial keys, and any fixed search depth
 only moves the number; shares that can be verified one by one need a new protocol. A flood at a high threshold also still delays such values of its own metric.

@@ -51,8 +51,8 @@ pub use metric::{
 pub use mode::{Estimate, MIN_PRIVATE_THRESHOLD, Mode, SAMPLING_RATE};
 pub use problem::ProblemType;
 pub use recovery::{
-    GroupDescriptor, MAX_INVALID_SHARE_COUNT, OpenedLayers, RecoveredGroup, RecoveryAttempt,
-    RecoveryHint, RecoveryRetry, RepeatedAttempt,
+    DeepSearch, GroupDescriptor, MAX_INVALID_SHARE_COUNT, OpenedLayers, RecoveredGroup,
+    RecoveryAttempt, RecoveryHint, RecoveryRetry, RepeatedAttempt, SearchOutcome,
 };
 pub use report::{
     HEADER_SIZE_BYTES, Header, HeaderError, NONCE_SIZE_BYTES, PROTOCOL_VERSION, SHARE_SIZE_BYTES,

@@ -61,6 +61,11 @@ impl ShardIdentity {
         self.version >= FormatVersion::V6
     }
 
+    /// Returns whether a group whose retry has failed gets a search that excludes more shares.
+    pub(crate) fn has_deep_searches(&self) -> bool {
+        self.version >= FormatVersion::V6
+    }
+
     /// Returns whether the metrics get equal parts of the work of retries.
     pub(crate) fn has_fair_retries(&self) -> bool {
         self.version >= FormatVersion::V4

@@ -20,7 +20,7 @@ use crate::metric_counters::UncountedReports;
 use crate::result_file::write_result_file;
 use crate::routing::{Router, TagGroupId};
 use crate::rows::RowTable;
-use crate::tally::{RetryQueue, RevealSchedule, Tally};
+use crate::tally::{RetryQueue, RevealSchedule, SearchQueue, Tally};
 use crate::withheld_layers::{WithheldLayers, iterate_with_prefetch};
 use crate::{
     ChannelBatch, Command, CommandError, DeltaProgress, MetricCounters, ShardAudit, ShardCounters,
@@ -65,6 +65,9 @@ pub(crate) struct ShardState {
     /// Present if the shard `has_retry_queue`. It follows `uncounted_reports` in a checkpoint.
     #[serde(skip)]
     pub retries: Option<RetryQueue>,
+    /// Present if the shard `has_deep_searches`. A checkpoint stores it after the other fields.
+    #[serde(skip)]
+    pub searches: Option<SearchQueue>,
     pub is_intake_closed: bool,
     is_final: bool,
 }
@@ -434,6 +437,7 @@ impl ShardState {
             reveals: RevealSchedule::default(),
             retries: (identity.has_retry_queue())
                 .then(|| RetryQueue::new(identity.has_fair_retries())),
+            searches: identity.has_deep_searches().then(SearchQueue::default),
             is_intake_closed: false,
             is_final: false,
         }
@@ -450,7 +454,8 @@ impl ShardState {
 
     fn iterate_reveal_groups(&self) -> impl Iterator<Item = &TagGroupId> {
         let retried_groups = self.retries.iter().flat_map(RetryQueue::iterate_groups);
-        self.reveals.iterate_groups().chain(retried_groups)
+        let searched_groups = self.searches.iter().flat_map(SearchQueue::iterate_groups);
+        (self.reveals.iterate_groups().chain(retried_groups)).chain(searched_groups)
     }
 
     fn has_reveals(&self) -> bool {

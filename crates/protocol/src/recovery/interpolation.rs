@@ -48,6 +48,38 @@ pub(super) fn search_subsets<T>(
     })
 }
 
+/// The secrets of the subsets of `threshold` shares, for any number of excluded ones.
+pub(super) struct SubsetSecrets {
+    moments: Zeroizing<Vec<FieldElement>>,
+    inverses: Vec<FieldElement>,
+    buffer: Zeroizing<Vec<FieldElement>>,
+}
+
+impl SubsetSecrets {
+    pub fn new(shares: &[Share], threshold: usize) -> Self {
+        let moments = compute_moments(shares, compute_terms(shares), threshold);
+        let mut inverses: Vec<_> = shares.iter().map(Share::x).collect();
+        invert_all(&mut inverses);
+        Self {
+            buffer: moments.clone(),
+            moments,
+            inverses,
+        }
+    }
+
+    /// `excluded` has an index for each share above the threshold.
+    pub fn compute_secret(&mut self, excluded: &[usize]) -> FieldElement {
+        self.buffer.copy_from_slice(&self.moments);
+        for (removed_count, &share_index) in excluded.iter().enumerate() {
+            for index in 0..excluded.len() - removed_count {
+                self.buffer[index] =
+                    self.buffer[index] - self.buffer[index + 1] * self.inverses[share_index];
+            }
+        }
+        self.buffer[0]
+    }
+}
+
 /// Finds the polynomial of degree below `threshold` that misses at most
 /// `(shares.len() - threshold) / 2` shares. Returns its secret and the indices of the shares on it.
 ///

@@ -8,6 +8,7 @@
 //!
 //! Every result is a function of the records alone, so replicas agree.
 
+mod deep_search;
 mod interpolation;
 mod opened_layers;
 mod repeated;
@@ -18,6 +19,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::deep_search::{DeepSearch, SearchOutcome};
 use self::interpolation::{Decoding, MAX_EXCLUDED_COUNT};
 pub use self::opened_layers::OpenedLayers;
 pub use self::repeated::{RecoveryHint, RepeatedAttempt};

@@ -4,6 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use super::deep_search::select_depth;
 use super::interpolation::{Decoding, MAX_EXCLUDED_COUNT};
 use super::{GroupDescriptor, RecoveredGroup, RecoveryAttempt};
 
@@ -75,6 +76,12 @@ impl RepeatedAttempt {
     pub fn finish(&mut self, group: &GroupDescriptor<'_>) -> Option<RecoveredGroup> {
         self.hint.end_record_index = self.attempt.next_record_index;
         self.solve_window(group, Decoding::WithSquares)
+    }
+
+    /// Returns the depth of a [`super::DeepSearch`] that can succeed although [`Self::finish`] has failed.
+    pub fn select_search_depth(&self, group: &GroupDescriptor<'_>) -> Option<u8> {
+        let depth = select_depth(group.threshold(), self.attempt.window.len(), 0);
+        depth.filter(|_| self.attempt.first_record_index == 0)
     }
 
     /// The hint for the next attempt, also if this one is abandoned.

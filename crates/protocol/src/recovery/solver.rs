@@ -1,8 +1,9 @@
 //! Finds candidate secrets in a window of shares, and checks each against the reveal rule.
 
+use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use super::interpolation::{Decoding, decode_reed_solomon, search_subsets};
+use super::interpolation::{Decoding, SubsetSecrets, decode_reed_solomon, search_subsets};
 use super::{GroupDescriptor, OpenedLayers, RecoveredGroup, WindowEntry, get_record};
 use crate::field::FieldElement;
 use crate::secret::{derive_key, derive_tag};
@@ -13,6 +14,15 @@ const MULTIPLICATION_NS: u64 = 6;
 const KEY_SCHEDULE_NS: u64 = 200;
 const DECRYPTION_NS: u64 = 200;
 const DECRYPTED_BYTES_PER_NS: u64 = 8;
+
+/// The next subset of [`Solver::continue_search`].
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct SearchPosition {
+    /// An index into the result of [`resolve_conflicts`].
+    variant_index: usize,
+    /// Ascending. It is empty before the variant's first subset.
+    excluded: Vec<usize>,
+}
 
 pub(super) struct Solver<'a> {
     group: &'a GroupDescriptor<'a>,
@@ -47,6 +57,47 @@ impl<'a> Solver<'a> {
         // A wrong secret costs one decryption per record of the subset's first entry.
         entries.sort_by_key(|entry| entry.repeats.len());
         self.search_with_conflicts(&entries)
+    }
+
+    /// Like [`Self::solve_by_search`], for any number of entries. Returns `None`, with the next subset in
+    /// `position`, once the work reaches `work_limit_ns`.
+    pub(super) fn continue_search(
+        &mut self,
+        entries: &[WindowEntry],
+        position: &mut SearchPosition,
+        work_limit_ns: u64,
+    ) -> Option<Option<RecoveredGroup>> {
+        let threshold = self.group.threshold();
+        let mut entries: Vec<_> = entries.iter().collect();
+        entries.sort_by_key(|entry| entry.repeats.len());
+        let variants = resolve_conflicts(entries, threshold);
+        while let Some(entries) = variants.get(position.variant_index) {
+            *self.work_ns += entries.len().pow(2) as u64 * MULTIPLICATION_NS;
+            let mut secrets = SubsetSecrets::new(&collect_shares(entries), threshold);
+            let (excluded, depth) = (&mut position.excluded, entries.len() - threshold);
+            // This also replaces a deserialized position that is out of bounds.
+            if excluded.len() != depth || excluded.iter().any(|&index| index >= entries.len()) {
+                *excluded = Vec::from_iter(0..depth);
+            }
+            let mut invalid_indices = None;
+            loop {
+                *self.work_ns += (depth * (depth + 1) / 2) as u64 * MULTIPLICATION_NS;
+                let secret = secrets.compute_secret(excluded);
+                let recovered = self.try_subset(entries, secret, excluded, &mut invalid_indices);
+                if recovered.is_some() {
+                    return Some(recovered);
+                }
+                if !advance_combination(excluded, entries.len()) {
+                    break;
+                }
+                if *self.work_ns >= work_limit_ns {
+                    return None;
+                }
+            }
+            position.variant_index += 1;
+            position.excluded.clear();
+        }
+        Some(None)
     }
 
     /// Succeeds if the valid entries outnumber the others by at least `threshold`.
@@ -91,20 +142,8 @@ impl<'a> Solver<'a> {
     }
 
     fn search_with_conflicts(&mut self, entries: &[&WindowEntry]) -> Option<RecoveredGroup> {
-        if entries.len() < self.group.threshold() {
-            return None;
-        }
-        let xs: Vec<_> = entries.iter().map(|entry| entry.share.x()).collect();
-        let conflict = xs
-            .iter()
-            .enumerate()
-            .find_map(|(index, x)| Some([index, xs[..index].iter().position(|other| other == x)?]));
-        let Some(conflict) = conflict else {
-            return self.search_without_conflicts(entries);
-        };
-        conflict.into_iter().find_map(|index| {
-            self.search_with_conflicts(&[&entries[..index], &entries[index + 1..]].concat())
-        })
+        let variants = resolve_conflicts(entries.to_vec(), self.group.threshold());
+        (variants.iter()).find_map(|entries| self.search_without_conflicts(entries))
     }
 
     fn search_without_conflicts(&mut self, entries: &[&WindowEntry]) -> Option<RecoveredGroup> {
@@ -113,29 +152,38 @@ impl<'a> Solver<'a> {
         search_subsets(
             &collect_shares(entries),
             self.group.threshold(),
-            |secret, excluded| {
-                if self.preimage.is_none() {
-                    // Every member of the subset must be valid, so any one can refute the secret.
-                    let member_index =
-                        (0..entries.len()).find(|index| !excluded.contains(index))?;
-                    let cipher = self.create_cipher(secret);
-                    self.has_valid_layer(entries[member_index], secret, &cipher);
-                }
-                self.preimage
-                    .as_ref()
-                    .filter(|(actual_secret, _)| **actual_secret == secret)?;
-                let invalid_indices = invalid_indices.get_or_insert_with(|| {
-                    let cipher = self.create_cipher(secret);
-                    (0..entries.len())
-                        .filter(|&index| !self.has_valid_layer(entries[index], secret, &cipher))
-                        .collect()
-                });
-                invalid_indices
-                    .iter()
-                    .all(|index| excluded.contains(index))
-                    .then(|| self.reveal_group())?
-            },
+            |secret, excluded| self.try_subset(entries, secret, excluded, &mut invalid_indices),
         )
+    }
+
+    /// Checks the `secret` of `entries` without `excluded`. `invalid_indices` caches the entries whose
+    /// layers are invalid under the true secret.
+    fn try_subset(
+        &mut self,
+        entries: &[&WindowEntry],
+        secret: FieldElement,
+        excluded: &[usize],
+        invalid_indices: &mut Option<Vec<usize>>,
+    ) -> Option<RecoveredGroup> {
+        if self.preimage.is_none() {
+            // Every member of the subset must be valid, so any one can refute the secret.
+            let member_index = (0..entries.len()).find(|index| !excluded.contains(index))?;
+            let cipher = self.create_cipher(secret);
+            self.has_valid_layer(entries[member_index], secret, &cipher);
+        }
+        self.preimage
+            .as_ref()
+            .filter(|(actual_secret, _)| **actual_secret == secret)?;
+        let invalid_indices = invalid_indices.get_or_insert_with(|| {
+            let cipher = self.create_cipher(secret);
+            (0..entries.len())
+                .filter(|&index| !self.has_valid_layer(entries[index], secret, &cipher))
+                .collect()
+        });
+        invalid_indices
+            .iter()
+            .all(|index| excluded.contains(index))
+            .then(|| self.reveal_group())?
     }
 
     fn create_cipher(&mut self, secret: FieldElement) -> LayerCipher {
@@ -206,6 +254,37 @@ impl<'a> Solver<'a> {
             opened_layers: std::mem::take(&mut self.opened_layers),
         })
     }
+}
+
+/// At most one of two entries with the same `x` is valid. Returns each way to omit entries so that
+/// every `x` is distinct and `threshold` entries remain.
+fn resolve_conflicts(entries: Vec<&WindowEntry>, threshold: usize) -> Vec<Vec<&WindowEntry>> {
+    if entries.len() < threshold {
+        return Vec::new();
+    }
+    let xs: Vec<_> = entries.iter().map(|entry| entry.share.x()).collect();
+    let conflict = xs
+        .iter()
+        .enumerate()
+        .find_map(|(index, x)| Some([index, xs[..index].iter().position(|other| other == x)?]));
+    let Some(conflict) = conflict else {
+        return vec![entries];
+    };
+    let omit_entry = |index: usize| [&entries[..index], &entries[index + 1..]].concat();
+    (conflict.into_iter())
+        .flat_map(|index| resolve_conflicts(omit_entry(index), threshold))
+        .collect()
+}
+
+/// Replaces the ascending `indices` below `count` with the next combination, unless they are the last.
+fn advance_combination(indices: &mut [usize], count: usize) -> bool {
+    let get_limit = |slot: usize| indices.get(slot + 1).copied().unwrap_or(count);
+    let Some(slot) = (0..indices.len()).find(|&slot| indices[slot] + 1 < get_limit(slot)) else {
+        return false;
+    };
+    indices[slot] += 1;
+    (0..slot).for_each(|lower_slot| indices[lower_slot] = lower_slot);
+    true
 }
 
 fn collect_shares(entries: &[&WindowEntry]) -> Vec<Share> {

@@ -1,6 +1,6 @@
 // What the token may read: its scope and its metrics.
 
-import { ApiError, fetchDocument } from "./api.js";
+import { fetchDocument } from "./api.js";
 
 /** @import { Annotations, Metric, TokenScope } from "./types.js" */
 
@@ -34,12 +34,7 @@ export async function refreshCatalog(expectedName, signal) {
     extended_metrics = [],
     retired = {},
     annotations = {},
-  } = await fetchDocument("metrics", signal).catch(async (error) => {
-    // A node without metadata refuses the status too, and that error has the cause and its remedy.
-    if (error instanceof ApiError && error.status === 503 && isTokenUnlimited())
-      await fetchDocument("status", signal);
-    throw error;
-  });
+  } = await fetchDocument("metrics", signal);
   const lastEpochs = new Map(Object.entries(retired));
   const annotationsByName = new Map(Object.entries(annotations));
   catalog.metrics = [...metrics, ...numeric_metrics, ...extended_metrics].map((metric) => ({

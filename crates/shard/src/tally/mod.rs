@@ -7,6 +7,8 @@ mod opener;
 mod retry_queue;
 mod reveal;
 mod schedule;
+mod search;
+mod search_queue;
 
 use asterism_protocol::{Epoch, Layout, MAX_ATTRIBUTE_COUNT, Metric};
 use asterism_sealed_store::{GroupKey, RecordBuffer, SealedStore};
@@ -15,6 +17,7 @@ use asterism_storage::Result;
 use self::opener::LayerOpener;
 pub(crate) use self::retry_queue::RetryQueue;
 pub(crate) use self::schedule::RevealSchedule;
+pub(crate) use self::search_queue::SearchQueue;
 use crate::ShardIdentity;
 use crate::codec::Reader;
 use crate::layer_message::{LayerMessage, RecordUnpacker};

@@ -190,6 +190,16 @@ impl RetryQueue {
         self.classes[class_index].work_us += work_us;
     }
 
+    /// Returns whether no retry is waiting, and the rate limit permits other work.
+    pub(super) fn has_spare_time(&self, is_closing: bool) -> bool {
+        (is_closing || self.budget_us > 0) && self.iterate_groups().next().is_none()
+    }
+
+    /// Charges work that [`Self::has_spare_time`] has permitted.
+    pub(super) fn charge_spare_work(&mut self, work_us: u64) {
+        self.budget_us = self.budget_us.saturating_sub_unsigned(work_us);
+    }
+
     /// Makes `retry` the next step of its class.
     pub(super) fn suspend_retry(&mut self, class_index: usize, retry: RunningRetry) {
         self.classes[class_index].running = Some(retry);

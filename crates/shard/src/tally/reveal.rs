@@ -19,9 +19,9 @@ const CHUNK_BYTES: usize = 512 << 10;
 /// so it cannot keep them paused.
 const MAX_OUTPUT_BYTES: usize = 40 << 20;
 /// It is higher, so that one large reveal does not pause the retries.
-const MAX_RETRY_OUTPUT_BYTES: usize = MAX_OUTPUT_BYTES + (8 << 20);
+pub(super) const MAX_RETRY_OUTPUT_BYTES: usize = MAX_OUTPUT_BYTES + (8 << 20);
 /// Nominal cost of reading one chunk.
-const CHUNK_READ_US: u64 = 20;
+pub(super) const CHUNK_READ_US: u64 = 20;
 /// Nominal rate at which a step reads and copies records.
 const READ_BYTES_PER_US: u64 = 1024;
 /// Nominal number of records that are opened and counted per microsecond.
@@ -123,12 +123,13 @@ impl Tally {
         {
             self.run_retry_step(class_index, retry, &mut retries, state)?;
         }
+        self.run_searches(&mut retries, state)?;
         state.retries = Some(retries);
         self.run_tasks(state)
     }
 
     /// The inner layers of a group may be far larger than the memory, so their delivery paces the steps.
-    fn may_run_step(&self, state: &ShardState, max_output_bytes: usize) -> bool {
+    pub(super) fn may_run_step(&self, state: &ShardState, max_output_bytes: usize) -> bool {
         let channels = &state.channels;
         let is_output_full =
             || channels.get_pending_bytes() + channels.get_outbox_bytes() >= max_output_bytes;
@@ -136,7 +137,7 @@ impl Tally {
     }
 
     /// Returns the nominal cost of the bytes of the chunk.
-    fn estimate_copy_us(&self) -> u64 {
+    pub(super) fn estimate_copy_us(&self) -> u64 {
         self.stored_records.iter().map(<[u8]>::len).sum::<usize>() as u64 / READ_BYTES_PER_US
     }
 
@@ -177,6 +178,7 @@ impl Tally {
                 attempt.add_record(&descriptor, record)
             })?
             .or_else(|| (!chunk.has_more).then(|| attempt.finish(&descriptor))?);
+        let search_depth = attempt.select_search_depth(&descriptor);
         let work_us = attempt.work_us() - initial_work_us + self.estimate_copy_us();
         state.reveals.charge_work(work_us);
         retries.charge_work(
@@ -207,6 +209,9 @@ impl Tally {
             retries.request_retry(key, group, &retry.prefix, u32::MAX);
         } else {
             state.counters.failed_recoveries += 1;
+            if let Some((searches, depth)) = state.searches.as_mut().zip(search_depth) {
+                searches.request_search(key, group, retry.prefix, depth);
+            }
         }
         Ok(())
     }
@@ -251,7 +256,7 @@ impl Tally {
         Ok(())
     }
 
-    fn read_chunk<'a>(
+    pub(super) fn read_chunk<'a>(
         &mut self,
         key: GroupKeyBytes,
         group: TagGroupId,
@@ -318,7 +323,7 @@ impl Tally {
     }
 
     /// Creates the group's row, and starts counting its stored layers.
-    fn publish_group(
+    pub(super) fn publish_group(
         &mut self,
         chunk: &Chunk<'_>,
         recovered: &RecoveredGroup,
@@ -337,7 +342,7 @@ impl Tally {
     }
 
     /// Passes the records of the chunk to `visit_record` until it returns a result.
-    fn find_in_chunk<T>(
+    pub(super) fn find_in_chunk<T>(
         &mut self,
         descriptor: &GroupDescriptor<'_>,
         mut visit_record: impl FnMut(&[u8]) -> Option<T>,
@@ -409,12 +414,12 @@ impl Tally {
 }
 
 /// Describes the records in `Tally::stored_records`.
-struct Chunk<'a> {
+pub(super) struct Chunk<'a> {
     key: GroupKey,
     group: TagGroupId,
     prefix: &'a [u8],
     first_record_index: u64,
-    has_more: bool,
+    pub has_more: bool,
 }
 
 fn build_size_error(packed: &[u8]) -> StorageError {

@@ -4,6 +4,7 @@ mod bad_input;
 mod collector;
 mod counting;
 mod decoders;
+mod deep_searches;
 mod fixture;
 mod large_reveals;
 mod reads;

@@ -126,17 +126,18 @@ fn successful_corrections_do_not_delay_another_class() {
     assert!(row_count < 500, "{row_count}");
 }
 
-/// A reveal needs as many valid shares above the threshold as there are invalid ones, from 3 on.
+/// A search excludes at most 5 shares. With more invalid ones, a reveal needs as many valid ones above the
+/// threshold.
 #[test]
 #[should_panic(expected = "a value of 50 clients is sealed")]
-fn known_issue_three_invalid_shares_keep_a_value_at_the_threshold_sealed() {
+fn known_issue_six_invalid_shares_keep_a_value_at_the_threshold_sealed() {
     let mut fixture = Fixture::new(1, 1);
-    fixture.submit_clients(3..28, &["value"]);
+    fixture.submit_clients(6..31, &["value"]);
     fixture.shards.run_until_idle();
-    fixture.submit_edited(0..3, &["value"], |layers, rng| {
+    fixture.submit_edited(0..6, &["value"], |layers, rng| {
         layers[0].share = Share(rng.random())
     });
-    fixture.submit_clients(28..53, &["value"]);
+    fixture.submit_clients(31..56, &["value"]);
     fixture.close_epoch();
     assert!(
         is_published(&mut fixture, "value"),
