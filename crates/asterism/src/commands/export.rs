@@ -31,7 +31,7 @@ pub struct Arguments {
     #[arg(long, value_parser = FORMATS, ignore_case = true)]
     format: Option<String>,
     /// Destination, which is replaced only by a complete export. In a directory, the file is named
-    /// METRIC-EPOCH-FINALITY.FORMAT [default: standard output]
+    /// METRIC-EPOCH-FINALITY.FORMAT, with any selection after FINALITY [default: standard output]
     #[arg(long, short, value_name = "PATH")]
     output: Option<PathBuf>,
     /// Export only the rows with this many values.

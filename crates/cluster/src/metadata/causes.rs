@@ -283,7 +283,7 @@ fn list_epoch_causes(
             ),
         ),
         (
-            is_closed && entry.is_incomplete,
+            entry.is_incomplete,
             CauseCode::ResultsIncomplete,
             "The results may lack reports that were acknowledged",
         ),

@@ -3,7 +3,7 @@
 use asterism_cluster_api::{COLLECTOR_SERVICE, Cause, CauseCode, ClusterStatus, Health};
 
 use super::Inspector;
-use crate::ids::RaftGroupId;
+use crate::ids::{DiskId, LogPositions, RaftGroupId};
 use crate::metadata::{
     HealthReport, Metadata, ObserverState, compute_status, create_no_quorum_cause,
 };
@@ -177,7 +177,9 @@ impl Inspector<'_> {
         let cause = if self.sync.is_removed(self.node_id()) {
             Cause::new(CauseCode::NodeRemoved, "This node is no longer a member")
         } else if self.find_leader(RaftGroupId::Metadata).is_none() {
-            create_no_quorum_cause(up_peers.count() + 1, self.peers.addresses().len() + 1)
+            let node_count = self.peers.addresses().len() + 1;
+            (self.find_erased_majority(node_count))
+                .unwrap_or_else(|| create_no_quorum_cause(up_peers.count() + 1, node_count))
         } else {
             Cause::new(
                 CauseCode::StatusUnavailable,
@@ -187,6 +189,32 @@ impl Inspector<'_> {
         let mut own_causes = self.create_health_report().causes;
         own_causes.retain(|cause| !cause.has_code(CauseCode::NodeNotReady));
         Health::from_causes([cause].into_iter().chain(own_causes))
+    }
+
+    /// Returns the cause `no_quorum` with its own remedy if a majority is up with empty disks, because
+    /// starting further nodes cannot help then.
+    fn find_erased_majority(&self, node_count: usize) -> Option<Cause> {
+        let is_empty = |disk_id, positions: &LogPositions| {
+            disk_id != DiskId::INITIAL && positions.values().all(|&position| position == 0)
+        };
+        let pings = (self.peers.addresses().keys())
+            .filter_map(|&node| self.peers.get_ping(node, self.now_ms()));
+        let empty_peers = pings.filter(|(ping, _)| {
+            let has_no_metadata =
+                (ping.report.as_ref()).is_some_and(|report| report.metadata_version == 0);
+            has_no_metadata && is_empty(ping.disk_id, &ping.boot_positions)
+        });
+        let is_own_empty = is_empty(self.state.current.disk_id, self.rollback.boot_positions());
+        let empty_count = empty_peers.count() + usize::from(is_own_empty);
+        let message = format!(
+            "The metadata group has no majority, because {empty_count} of {node_count} nodes have empty disks"
+        );
+        let remedy = "Run `asterism recover` if those disks are lost. If they are only not mounted, restart the \
+                      nodes with them. If the cluster has never run, stop each node and run `asterism bootstrap` for it.";
+        (is_own_empty && empty_count > node_count / 2).then(|| Cause {
+            remedy: remedy.into(),
+            ..Cause::new(CauseCode::NoQuorum, message)
+        })
     }
 
     fn create_observer_state(&self, metadata: &Metadata) -> ObserverState {

@@ -125,7 +125,15 @@ export function openExplorePage(route, signal, loadMetrics) {
  */
 async function loadView(route, loadMetrics, signal) {
   /** @type {[Metric[], EpochList]} */
-  const [metrics, list] = await Promise.all([loadMetrics(signal), fetchDocument("epochs", signal)]);
+  const [metrics, list] = await Promise.all([
+    loadMetrics(signal),
+    fetchDocument("epochs", signal),
+  ]).catch(async (error) => {
+    // A node without metadata refuses the status too, and that error has the cause and its remedy.
+    if (error instanceof ApiError && error.status === 503 && isTokenUnlimited())
+      await fetchDocument("status", signal);
+    throw error;
+  });
   const { lastEpoch, name, schedule } =
     metrics.find(({ name }) => !route.metric || name === route.metric) ?? {};
   const epochs = list.epochs.filter((summary) => summary.schedule === schedule);

@@ -1,7 +1,6 @@
 // Filters, comparisons, means and hidden rows. SCREENSHOT_DIRECTORY saves the views.
 
 import assert from "node:assert/strict";
-import { join } from "node:path";
 import { after, before, test } from "node:test";
 import {
   CLIENTS,
@@ -11,6 +10,7 @@ import {
   expectTexts,
   openCopiedLink,
   openPage,
+  saveScreenshot,
 } from "./browser.js";
 import { Cluster } from "./cluster.js";
 
@@ -46,8 +46,7 @@ async function checkLayouts(page, name) {
   for (const width of [390, 1280]) {
     await page.setViewportSize({ width, height: width < 500 ? 1700 : 1000 });
     assert.equal(await page.locator("html").evaluate((root) => root.scrollWidth), width);
-    const directory = process.env.SCREENSHOT_DIRECTORY;
-    if (directory) await page.screenshot({ path: join(directory, `${name}-${width}.png`) });
+    await saveScreenshot(page, `${name}-${width}`);
   }
 }
 

@@ -75,3 +75,9 @@ export async function expectMatch(page, selector, pattern) {
   };
   await waitUntil(isExpected).finally(() => assert.match(actual, pattern));
 }
+
+/** Saves the view if SCREENSHOT_DIRECTORY is set. */
+export async function saveScreenshot(page, name) {
+  const directory = process.env.SCREENSHOT_DIRECTORY;
+  if (directory) await page.screenshot({ path: join(directory, `${name}.png`) });
+}

@@ -50,6 +50,7 @@ export class Cluster {
   #directory;
   #processes = new Map();
   #clientCount = 0;
+  hasReportLog = true;
 
   /** Epoch 0 starts now. `options` are further options of `init`. */
   async start(epochLength, gracePeriod, ...options) {
@@ -66,6 +67,12 @@ export class Cluster {
       ...options,
     );
     const description = JSON.parse(await this.readFile("cluster.json"));
+    for (const index of this.hasReportLog ? [] : description.operator_urls.keys()) {
+      const path = join(this.#directory, `cluster/node-${index + 1}/config.toml`);
+      const settings = /^(\[report_log\]\n(.+\n)*|recovery_public_key = .*\n)/gm;
+      await writeFile(path, (await readFile(path, "utf8")).replace(settings, ""));
+    }
+    if (!this.hasReportLog) await rm(join(this.#directory, "cluster/recovery-key.json"));
     this.randomnessUrls = description.randomness_urls;
     this.randomnessUrls.forEach((_, index) => this.startProcess(`randomness-${index + 1}`));
     description.operator_urls.forEach((_, index) => this.startProcess(`node-${index + 1}`));
@@ -110,6 +117,21 @@ export class Cluster {
     const { child, exit } = this.#processes.get(name);
     child.kill("SIGKILL");
     await exit;
+  }
+
+  /** Restarts the nodes with empty disks. */
+  async eraseNodes(names) {
+    await Promise.all(names.map((name) => this.killProcess(name)));
+    for (const name of names) {
+      await rm(join(this.#directory, "cluster", name, "data"), { recursive: true });
+      this.startProcess(name);
+    }
+    const isListening = (url) =>
+      fetch(url).then(
+        ({ ok }) => ok,
+        () => false,
+      );
+    for (const url of this.operatorUrls) await waitUntil(() => isListening(url));
   }
 
   async fetchDocument(path) {
