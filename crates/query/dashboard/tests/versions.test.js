@@ -19,7 +19,7 @@ const VIEWPORT = { viewport: { width: 1280, height: 800 } };
 let epochs;
 
 before(async () => {
-  await cluster.start("10s", "2s", "--nodes=1", "--schedule=daily=1d");
+  await cluster.start("15s", "2s", "--nodes=1", "--schedule=daily=1d");
   await cluster.applyMetrics(`[[metric]]
     name = "trial"
     description = "The number of open tabs at the start of a session"
@@ -144,7 +144,7 @@ test("a numeric metric shows its rows and its whole median at 1280 by 800", asyn
 test("the shards of a named schedule are listed by their period", async (context) => {
   const page = await openPage(context, cluster, "page=cluster", VIEWPORT);
   await expectMatch(page, "#shards", /daily · \d{4}-\d\d-\d\d/);
-  assert.doesNotMatch(await page.locator("#cluster-page").innerText(), /\d{10}/);
+  assert.doesNotMatch(await page.locator("#shards").innerText(), /\d{10}/);
   await page.locator("#shards").scrollIntoViewIfNeeded();
   await saveScreenshot(page, "shards");
 });

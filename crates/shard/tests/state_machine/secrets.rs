@@ -40,10 +40,11 @@ fn apply_secrets(fixture: &mut Fixture, secrets: &[u8]) {
     }
 }
 
+/// No search excludes 10 invalid shares, so only the secrets can open the group.
 #[test]
 fn group_that_opened_before_invalid_shares_opens_again_in_any_order() {
     let mut original = Fixture::new(3, 3);
-    original.submit_clients(3..53, &VALUES);
+    original.submit_clients(10..60, &VALUES);
     original.shards.run_until_idle();
     let secrets = read_secrets(&mut original);
 
@@ -56,11 +57,11 @@ fn group_that_opened_before_invalid_shares_opens_again_in_any_order() {
                 apply_secrets(&mut fixture, &secrets);
             }
             match step {
-                0 => fixture.submit_clients(3..28, &VALUES),
-                1 => fixture.submit_edited(0..3, &VALUES, |layers, rng| {
+                0 => fixture.submit_clients(10..35, &VALUES),
+                1 => fixture.submit_edited(0..10, &VALUES, |layers, rng| {
                     layers[0].share = Share(rng.random())
                 }),
-                2 => fixture.submit_clients(28..53, &VALUES),
+                2 => fixture.submit_clients(35..60, &VALUES),
                 _ => {}
             }
             while fixture.shards.run_exchange_round() && is_idle {}
@@ -68,7 +69,7 @@ fn group_that_opened_before_invalid_shares_opens_again_in_any_order() {
         fixture.close_epoch();
         let expected = match seed_step {
             4 => Rows::new(),
-            _ => build_path_rows(&VALUES, [(53, 53); 3]),
+            _ => build_path_rows(&VALUES, [(60, 60); 3]),
         };
         assert_eq!(
             fixture.shards.read_rows(),
