@@ -1,0 +1,1 @@
+"""Scenarios that show the open bugs of docs/known-issues.md on real processes."""

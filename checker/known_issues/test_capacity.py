@@ -1,0 +1,51 @@
+"""Sizes that the documents permit and the nodes cannot hold."""
+
+import signal
+
+import pytest
+
+from asterism_check.client.sealing import Domain, Metric
+
+from .conftest import DeploymentFactory
+from .expectation import check_promise, known_issue, poll_condition
+
+pytestmark = [known_issue, pytest.mark.long]
+
+
+def test_known_issue_node_never_starts_with_over_64_mib_of_metadata(
+    create_deployment: DeploymentFactory,
+) -> None:
+    """Each retired definition has 3 MB. A refusal of its registration would be correct."""
+    deployment = create_deployment()
+    cluster, path = deployment.cluster, deployment.directory / "version.toml"
+    deployment.start_servers()
+    attributes = tuple((f"attribute_{index}", 64) for index in range(12))
+    domain = Domain(tuple(f"label-{index}-".ljust(56, "x") for index in range(4096)))
+    for version in range(25):
+        metric = Metric(f"catalog.v{version}", attributes, domains=(domain,) * len(attributes))
+        path.write_text(metric.format_toml())
+        if (result := deployment.run_command("metrics", "apply", str(path))).returncode:
+            assert version > 0, result.stderr
+            break
+        cluster.run_command("metrics", "retire", metric.name, "--yes")
+    node = deployment.nodes[3]
+    node.kill_process(signal.SIGTERM)
+    node.start_process()
+    url = f"{node.get_url('collector')}/healthz"
+    is_ready = poll_condition(lambda: cluster.endpoints.send_request(url).status == 200, 60)
+    cluster.check_no_crash()
+    check_promise(is_ready, "node 3 is not ready 60 s after its restart")
+
+
+def test_known_issue_shard_replicas_exceed_the_memory_budget(create_deployment: DeploymentFactory) -> None:
+    """docs/sizing.md gives a node 4 times its budget, and 2.5 MiB per replica. Needs 8 GiB of disk space."""
+    budget_mib, shard_count = 256, 96
+    deployment = create_deployment(
+        f"--set=cluster.memory_budget_mib={budget_mib} --shard-count={shard_count}"
+    )
+    deployment.start_servers()
+    options = "--workload=singletons --reports=2000000 --batch-size=500 --randomness=keyed-hash --threads=2"
+    deployment.cluster.run_command("simulate", *options.split())
+    peak_mib = max(node.measure_resources()["peak_rss_mib"] for node in deployment.nodes.values())
+    limit_mib = 4 * budget_mib + 2.5 * shard_count
+    check_promise(peak_mib <= limit_mib, f"the peak RSS is {peak_mib} MiB, expected at most {limit_mib}")
