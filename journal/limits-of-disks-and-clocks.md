@@ -11,4 +11,4 @@ the size of the results is unknown until then, and a copy-on-write file system n
 
 **Two clocks that stay ahead together.** Replicas that restart with clocks 8 days ahead observe exactly what they would after an outage of 8 days, when the key must be destroyed.
 A longer delay only moves the boundary, and keeps an ended key for that long. The cluster's time cannot decide either, because the cluster must not be able to prolong a key.
-`all_clocks_ahead_for_over_six_hours_destroy_the_key` asserts the boundary from one side, and `all_clocks_ahead_for_hours_destroy_no_key_with_or_without_a_restart` from the other.
+`known_issue_all_clocks_ahead_for_over_six_hours_destroy_the_key` asserts the boundary from one side, and `all_clocks_ahead_for_hours_destroy_no_key_with_or_without_a_restart` from the other.

@@ -17,4 +17,4 @@ A wall clock below the stored time is known to be wrong. After an outage of all 
 For the clients, `held_report_waits_for_a_key_that_outlives_its_epoch`.
 
 **Cost.** After an outage of all replicas for more than `max_restart_gap_s`, an ended key stays on disk for up to 6 more hours, unless the operator runs `confirm-epoch`. Clients of 0.3.0 do not wait for that.
-Clocks that all stay ahead for longer than the delay still destroy the key: to the replicas that is a real outage, after which the key must go. See `all_clocks_ahead_for_over_six_hours_destroy_the_key`.
+Clocks that all stay ahead for longer than the delay still destroy the key: to the replicas that is a real outage, after which the key must go. See `known_issue_all_clocks_ahead_for_over_six_hours_destroy_the_key`.

@@ -13,4 +13,4 @@ In most runs it stayed `archive_failing` with "describes other results", which b
 
 **Not tried.** The archive could ignore the digests if the epoch is incomplete and the totals are equal. That would weaken the detection of another cluster.
 
-**Tests.** `restore_of_all_nodes_loses_nothing` compares the digests. `second_close_with_equal_totals_is_not_taken_for_the_archived_one` has the refusal, and `second_close_is_archived_after_the_first_is_moved_away` for the workaround. Both set the second close's digest in a mock cluster.
+**Tests.** `restore_of_all_nodes_loses_nothing` compares the digests. `known_issue_second_close_with_equal_totals_blocks_the_expiry` has the refusal, and `second_close_is_archived_after_the_first_is_moved_away` for the workaround. Both set the second close's digest in a mock cluster.

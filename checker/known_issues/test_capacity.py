@@ -44,6 +44,9 @@ def test_known_issue_shard_replicas_exceed_the_memory_budget(create_deployment: 
         f"--set=cluster.memory_budget_mib={budget_mib} --shard-count={shard_count}"
     )
     deployment.start_servers()
+    path = deployment.directory / "workload.toml"
+    path.write_text(deployment.cluster.run_command("simulate", "--workload=singletons", "--print-metrics"))
+    deployment.cluster.run_command("metrics", "apply", str(path))
     options = "--workload=singletons --reports=2000000 --batch-size=500 --randomness=keyed-hash --threads=2"
     deployment.cluster.run_command("simulate", *options.split())
     peak_mib = max(node.measure_resources()["peak_rss_mib"] for node in deployment.nodes.values())
