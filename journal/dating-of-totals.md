@@ -40,6 +40,15 @@ These options were compared by reasoning, and not built:
 | Use the uptime of an earlier process without a boot ID | After a profile moves to a machine with a longer uptime, calls would look days older than they are |
 | A new reason for the drop | It would break an exhaustive `when` or `switch` in applications. The reason is `Expired`. |
 
+The first version always kept up to 8 bins. After a reading, bins of one epoch now merge at once, because they matter only if the clock is set.
+These figures are for 351 counters that each get a call in each of 12 hours, in Node with a store in memory, and for the property tests below:
+
+| Bins after a reading | State | CPU time of an `add` | Dropped periods in Rust | In TypeScript |
+|---|---|---|---|---|
+| After the first hour, in both versions | 67 kB | 1.9 ms | | |
+| Up to 8 | 533 kB | 25 ms | 220 of 1,817 | 38 of 297 |
+| **Merged at once** | 131 kB | 2.9 ms | 279 of 1,814 | 55 of 296 |
+
 **A wrong guess.** The first version asked for a reading only if a total was due or a bin was outside the pinned epoch. The property test found that a clock that was set back by 600 days then kept a total pending for that long.
 A local time before the latest reading now asks for a new one.
 
@@ -50,12 +59,12 @@ A restarted relay also replaces a stored slot at once if that slot has ended. It
 ## Tests
 
 - `clients/scenarios/periods.json`, and the scenarios of the opt-out and the lost state in `aggregation.json`, which expected the partial total before.
-- `each_period_is_reported_exactly_or_the_application_is_told` and its TypeScript equivalent compare seeded runs with a plaintext model. In Rust, 220 of 1,817 periods were dropped, and in TypeScript 38 of 297. No total was wrong, and no run with a right clock dropped one.
+- `each_period_is_reported_exactly_or_the_application_is_told` and its TypeScript equivalent compare seeded runs with a plaintext model. In Rust, 279 of 1,814 periods were dropped, and in TypeScript 55 of 296. Two thirds of the runs have a wrong clock that is set again and again. No total was wrong, and no run with a right clock dropped one.
 - `stores_of_earlier_releases_open_with_their_measurements_and_totals` and its TypeScript equivalent read stores that 0.3.1 and 4e64663c wrote.
 - "the session of a page without the metric dates its calls", and `restarted_relay_keeps_its_stored_slot_only_until_that_has_ended`.
 
 ## Cost
 
 - A client with totals asks a replica for the time in each session in which its clock is wrong or the slot is outdated. If it reaches replicas only through a relay, its totals wait until the slot confirms its clock.
-- A total takes up to 9 times its size in the state. A call that changes nothing is written once in each slot, because it may be the first of a new period.
+- A total that is in constant use takes up to 3 times its size in the state, and up to 9 times before the first session. A call that changes nothing is written once in each slot, because it may be the first of a new period.
 - A Rust state with totals has version 5. An earlier release refuses it, instead of erasing the totals without a notice.

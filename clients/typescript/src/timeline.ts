@@ -10,7 +10,7 @@ import { dateBins, getToleranceMs, isClockWrong, measureStepMs, type Dating } fr
 import { MAX_CLOCK_ERROR_MS, type Schedule } from "./protocol/schedule.js";
 import type { Bin, ClockOrigin, TimelineData } from "./state-data.js";
 
-/** Bounds the size of the state. Beyond it, two bins become one that is longer than a slot. */
+/** Bounds the size of the state. Beyond it, any two bins become one that is longer than a slot. */
 const MAX_BIN_COUNT = 8;
 /** How often in an epoch a wrong clock is read again, because it may have been corrected. */
 const CLOCK_CHECK_COUNT = 7;
@@ -36,8 +36,8 @@ export class Timeline {
     const last = bins.at(-1);
     if (last && this.haveSameSlot(last, created) && this.haveSameOrigin(last, created))
       return this.extendBin(last, created);
-    if (bins.length >= MAX_BIN_COUNT) {
-      const index = this.selectMergeIndex();
+    const index = this.selectMergeIndex(created);
+    if (index !== undefined) {
       const [source] = bins.splice(index, 1);
       moveTotals(source, this.extendBin(bins[index - 1], source));
     }
@@ -101,19 +101,27 @@ export class Timeline {
   /**
    * An epoch's start is least likely to be in the shortest pause between two bins that appear to be of
    * one epoch. Without such bins, the oldest two are least likely to count.
+   *
+   * After a reading, the estimates are right unless the clock is set, so such bins merge at once.
    */
-  private selectMergeIndex(): number {
-    const { bins } = this.data;
+  private selectMergeIndex({ origin }: Bin): number | undefined {
+    const { bins, reading } = this.data;
+    const isFull = bins.length >= MAX_BIN_COUNT;
     const pausesMs = bins.slice(1).map((later, index) => {
       const earlier = bins[index];
-      const isSameEpoch =
+      const keepsUptime =
+        this.haveSameOrigin(earlier, later) ||
+        [earlier, later].every((bin) => measureStepMs(bin.origin, origin) === undefined);
+      const isMergeable =
         earlier.minEpoch === later.minEpoch &&
-        this.estimateEpoch(earlier.firstMs) === this.estimateEpoch(later.lastMs);
-      return isSameEpoch && earlier.lastMs <= later.firstMs
+        this.estimateEpoch(earlier.firstMs) === this.estimateEpoch(later.lastMs) &&
+        (isFull || (reading !== undefined && keepsUptime));
+      return isMergeable && earlier.lastMs <= later.firstMs
         ? later.firstMs - earlier.lastMs
         : Infinity;
     });
-    return 1 + pausesMs.indexOf(Math.min(...pausesMs));
+    const shortestMs = Math.min(...pausesMs);
+    return isFull || shortestMs < Infinity ? 1 + pausesMs.indexOf(shortestMs) : undefined;
   }
 
   private haveSameSlot(earlier: Bin, later: Bin): boolean {

@@ -141,6 +141,17 @@ test("the session of a page without the metric dates its calls", async () => {
   }
 });
 
+test("the calls of many slots after a session take two bins", async () => {
+  const mock = Object.assign(new Mock(), { registeredMetrics: metrics });
+  const client = await mock.openClient({ metrics });
+  await mock.deliverValue("es", client);
+  for (let hourCount = 0; hourCount < 12; hourCount++) {
+    await client.add("searches");
+    mock.trueMs += DAY_MS / 24;
+  }
+  assert.deepEqual([mock.state?.match(/"binId"/g)?.length, await listValues(client)], [2, ["12"]]);
+});
+
 test("a page whose clock has jumped ahead does not expire the total of another page", async () => {
   const mock = Object.assign(new Mock(), { registeredMetrics: metrics });
   await (await mock.openClient({ metrics })).add("searches", [], 7);

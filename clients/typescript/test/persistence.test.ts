@@ -81,6 +81,19 @@ test("a rejected record that another process has sent stands in for its retry", 
   }
 });
 
+test("known issue: a new process repeats a rejected record that was not retracted", async () => {
+  const mock = new Mock();
+  const [client, updateState] = [await mock.openClient(), mock.updateState.bind(mock)];
+  mock.remainingWriteCount = 1;
+  mock.updateState = (transform) =>
+    updateState(transform).then(() => Promise.reject(new Error("fsync failed")));
+  await assert.rejects(client.record("m0", ["es"]), { code: "store" });
+  Object.assign(mock, { updateState, remainingWriteCount: Infinity });
+  await mock.deliverValue("es");
+  // The inner assertion is expected to fail.
+  assert.throws(() => assert.equal(mock.reports.length, 1), assert.AssertionError);
+});
+
 test("a store's exception without a message is named", async () => {
   const [mock, cause] = [new Mock(), new DOMException("", "QuotaExceededError")];
   mock.updateState = () => Promise.reject(cause);

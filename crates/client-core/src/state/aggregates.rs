@@ -18,7 +18,7 @@ use super::{Announcement, Drops, Partition};
 use crate::recording::EncodedRecording;
 use crate::{ClientError, DropReason, MAX_CLOCK_OFFSET_MS, Result};
 
-/// Bounds the size of the state. Beyond it, two bins become one that is longer than a slot.
+/// Bounds the size of the state. Beyond it, any two bins become one that is longer than a slot.
 const MAX_BIN_COUNT: usize = 8;
 /// How often in an epoch a wrong clock is read again, because it may have been corrected.
 const CLOCK_CHECK_COUNT: u64 = 7;
@@ -359,19 +359,23 @@ impl Partition {
 
     /// Makes room for a bin. An epoch's start is least likely to be in the shortest pause between two
     /// bins that appear to be of one epoch. Without such bins, the oldest two are least likely to count.
+    ///
+    /// After a reading, the estimates are right unless the clock is set, so such bins merge at once.
     fn merge_excess_bin(&mut self, metrics: &[Metric]) {
-        let bins = &self.aggregates.bins;
-        if bins.len() < MAX_BIN_COUNT {
-            return;
-        }
-        let get_pause_ms = |&index: &usize| {
+        let Aggregates { bins, reading, .. } = &self.aggregates;
+        let is_full = bins.len() >= MAX_BIN_COUNT;
+        let get_pause_ms = |index: usize| {
             let (earlier, later) = (&bins[index - 1].times, &bins[index].times);
-            let is_same_epoch = earlier.min_epoch == later.min_epoch
-                && self.estimate_epoch(earlier.first_ms) == self.estimate_epoch(later.last_ms);
+            let is_mergeable = earlier.min_epoch == later.min_epoch
+                && self.estimate_epoch(earlier.first_ms) == self.estimate_epoch(later.last_ms)
+                && (is_full || reading.is_some() && self.has_same_origin(earlier, later));
             let pause_ms = later.first_ms.checked_sub(earlier.last_ms);
-            pause_ms.filter(|_| is_same_epoch).unwrap_or(u64::MAX)
+            Some((pause_ms.filter(|_| is_mergeable)?, index))
         };
-        let index = (1..bins.len()).min_by_key(get_pause_ms).unwrap_or(1);
+        let shortest = (1..bins.len()).filter_map(get_pause_ms).min();
+        let Some(index) = shortest.map(|(_, index)| index).or(is_full.then_some(1)) else {
+            return;
+        };
         let has_same_origin = self.has_same_origin(&bins[index - 1].times, &bins[index].times);
         let later = self.aggregates.bins.remove(index);
         let Bin { times, totals } = &mut self.aggregates.bins[index - 1];

@@ -80,7 +80,17 @@ impl State {
             self.get_partition_mut(epoch.schedule_id())
                 .remove_reports(epoch, reports)
         });
-        counts.sum()
+        let count = counts.sum();
+        if !(self.iterate_partitions())
+            .any(|own| own.queues.values().flatten().any(Entry::is_sealed))
+        {
+            // An epoch that is no longer a carrier would otherwise keep selecting that upload's relay.
+            let states = self
+                .iterate_partitions_mut()
+                .flat_map(|own| own.epochs.values_mut());
+            states.for_each(|state| state.unanswered_upload = None);
+        }
+        count
     }
 
     pub(super) fn iterate_sealed(&self, carrier: &Carrier) -> impl Iterator<Item = &Entry> {

@@ -313,6 +313,28 @@ fn undelivered_report_moves_to_the_next_carrier_until_its_epoch_ends() {
 }
 
 #[test]
+fn unanswered_upload_of_a_former_carrier_selects_no_relay_after_its_delivery() {
+    let mut fixture = Fixture::new();
+    let monthly = fixture.config.metrics.pop().unwrap();
+    fixture.config = create_relay_config();
+    let schedules = fixture.config.schedules();
+    let schedule = schedules.create_named("monthly", Schedule::CALENDAR_MONTH, 86_400);
+    (fixture.config.named_schedules, fixture.config.metrics) =
+        (vec![schedule.unwrap()], vec![monthly]);
+    // April carries itself on its second day, and weeks carry it from its fifth.
+    let april_ms = START_MS + 65 * DAY_MS;
+    fixture.refuses_uploads = true;
+    fixture.run_session(&["monthly"], april_ms);
+    fixture.refuses_uploads = false;
+    let first_urls = (3..20).map(|day_count| {
+        fixture.requests.clear();
+        fixture.run_session(&["monthly"], april_ms + day_count * DAY_MS);
+        fixture.requests[0].0.clone()
+    });
+    assert_eq!(BTreeSet::from_iter(first_urls).len(), 3);
+}
+
+#[test]
 fn relay_that_omits_a_schedule_gets_no_further_request() {
     let mut fixture = Fixture {
         served_schedule_count: 2,

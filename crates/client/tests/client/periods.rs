@@ -242,6 +242,19 @@ async fn first_aggregate_of_an_application_with_a_wrong_clock_counts_in_its_own_
     assert_eq!(profile.expected, BTreeMap::new());
 }
 
+/// Only a request to a replica in every session would show an error of under two slots.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the total of epoch 100 is not 3")]
+async fn known_issue_clock_that_the_slot_confirms_moves_no_call_to_the_next_period() {
+    let mut profile = Profile::new(create_relay_config());
+    profile.set_clock_error(HOUR_MS / 2);
+    let mut client = profile.open_client();
+    profile.run_session(&mut client).await;
+    sleep(6 * DAY - 600 * SECOND).await;
+    profile.add_amount(&client, 3);
+    profile.finish_periods("").await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn hanging_replicas_do_not_hold_up_other_measurements_for_undated_totals() {
     let mut profile = Profile::new(create_relay_config());
