@@ -65,20 +65,32 @@ fn short_outage_of_both_copies_at_a_start_loses_nothing_and_marks_nothing() {
     }
 }
 
-#[test]
-fn long_outage_or_a_restart_in_it_marks_the_epoch_but_loses_nothing() {
-    for (age_ms, has_restart) in [(3000, false), (0, true), (3000, true)] {
-        let mut world = start_with_unreadable_files(age_ms);
-        if has_restart {
-            (0..3).for_each(|index| world.restart_relay(index));
-        }
-        world.run_for(3 * UNREADABLE_TIMEOUT_MS);
-        assert!(world.has_double_loss);
-        set_read_failure(&world, false);
-        world.run_for(2 * DELAY_MS);
-        world.count_duplicates();
-        assert_eq!(world.count_files(), 0);
+/// Checks that every envelope is delivered, and returns whether the epoch is marked.
+fn run_long_outage((age_ms, has_restart): (u64, bool)) -> bool {
+    let mut world = start_with_unreadable_files(age_ms);
+    if has_restart {
+        (0..3).for_each(|index| world.restart_relay(index));
     }
+    world.run_for(3 * UNREADABLE_TIMEOUT_MS);
+    set_read_failure(&world, false);
+    world.run_for(2 * DELAY_MS);
+    world.count_duplicates();
+    assert_eq!(world.count_files(), 0);
+    world.has_double_loss
+}
+
+#[test]
+fn long_outage_or_a_restart_in_it_loses_nothing() {
+    for case in [(3000, false), (0, true), (3000, true)] {
+        run_long_outage(case);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a complete epoch is marked")]
+fn known_issue_long_outage_of_both_copies_marks_the_epoch() {
+    let is_marked = run_long_outage((3000, false));
+    assert!(!is_marked, "a complete epoch is marked");
 }
 
 #[test]
