@@ -1,7 +1,7 @@
 """No node keeps its data, and the report log and the cluster directory continue the cluster."""
 
 import json
-import signal
+import shutil
 import time
 
 import pytest
@@ -69,27 +69,80 @@ def test_restore_of_every_node_from_an_old_copy_is_exact(create_scenario, epoch)
 
 
 @pytest.mark.short
-def test_restore_of_every_server_from_before_an_outage_of_the_store_is_marked(create_scenario):
-    """Only the files of the randomness replicas show that the last 40 reports were acknowledged."""
+def test_restore_of_every_node_from_before_an_outage_of_the_store_is_exact(create_scenario):
     scenario = create_scenario()
     cluster, values = scenario.cluster, generate_values()
     scenario.start_servers()
     deliver_cohort(scenario, values, 60)
     backups = [(node, copy_data(node)) for node in cluster.nodes.values()]
-    store = cluster.directory / "report-log"
-    unmounted_store = store.rename(store.with_name("unmounted"))
     deliver_cohort(scenario, values, 40)
     wait_for_counts(scenario, 0, {values: 100})
+    store = cluster.directory / "report-log"
+    unmounted_store = store.rename(store.with_name("unmounted"))
+    reports = scenario.client.seal_cohort(0, values, 20)
+    for url in cluster.list_urls("collector"):
+        assert set(scenario.client.post_reports(url, reports)) == {503}
     cluster.kill_nodes(*cluster.nodes)
-    for replica in cluster.randomness_replicas.values():
-        replica.kill_process(signal.SIGTERM)
-        replica.start_process()
     unmounted_store.rename(store)
     for node, backup in backups:
         replace_directory(node, backup)
     cluster.start_nodes(*cluster.nodes)
-    wait_for_counts(scenario, 0, {values: 60})
-    assert is_incomplete(cluster, 0)
+    assert scenario.client.deliver_reports(reports) == 20
+    wait_for_counts(scenario, 0, {values: 120})
+    assert not is_incomplete(cluster, 0)
+    scenario.check_promises()
+
+
+@pytest.mark.parametrize(
+    ("epoch_length_s", "outage_s"), [(25, 25), pytest.param(400, 600, marks=pytest.mark.long)]
+)
+def test_loss_of_every_disk_during_an_outage_of_the_store_is_exact(create_scenario, epoch_length_s, outage_s):
+    """The outage covers the time of a close, and the relays deliver their backlog while uploads go on."""
+    scenario = create_scenario(f"--epoch-length {epoch_length_s}s --grace-period 3s")
+    cluster = start_uploads(scenario, MAX_DELAY_MS)
+    published_values = scenario.upload_cohort()
+    wait_for_counts(scenario, 0, {published_values: 50})
+    store = cluster.directory / "report-log"
+    unmounted_store = store.rename(store.with_name("unmounted"))
+    end_time = time.time() + outage_s
+    delayed_values = scenario.upload_cohort()
+    assert scenario.schedule.get_current_epoch() == 0
+    wait_until(lambda: "report_log_failing" in list_codes(cluster), "the status shows the outage")
+    sleep_until(end_time - 5)
+    cluster.kill_nodes(*cluster.nodes)
+    for node in cluster.nodes.values():
+        node.erase_disk()
+    cluster.start_nodes(*cluster.nodes)
+    sleep_until(max(end_time, scenario.schedule.get_close_time(0) + 1))
+    scenario.measurements["pending_envelopes"] = cluster.sum_relay_series("pending_envelopes")
+    unmounted_store.rename(store)
+    assert "incomplete" not in cluster.run_command("recover", "--yes")
+    start_time = time.time()
+    scenario.wait_for_close(0)
+    scenario.measurements["drain_and_close_s"] = time.time() - start_time
+    wait_for_counts(scenario, 0, {published_values: 50, delayed_values: 50})
+    check_exact_results(scenario, 1)
+
+
+def test_lost_store_is_replaced_without_a_mark(create_scenario):
+    scenario = create_scenario("--epoch-length 50s --grace-period 3s")
+    cluster = start_uploads(scenario, MAX_DELAY_MS)
+    wait_for_counts(scenario, 0, {scenario.upload_cohort(): 50})
+    shutil.rmtree(cluster.directory / "report-log")
+    delayed_values = scenario.upload_cohort()
+    store = cluster.directory / "second-log"
+    store.mkdir()
+    cluster.run_command("report-log", "set", "--replace-lost", str(store))
+    for node_id in cluster.nodes:
+        cluster.kill_nodes(node_id)
+        cluster.start_nodes(node_id)
+        cluster.wait_until_replicated()
+    assert "report_log_failing" in list_codes(cluster)
+    assert not list(store.iterdir())
+    cluster.run_command("recover", "--yes")
+    wait_for_counts(scenario, 0, {delayed_values: 50})
+    check_exact_results(scenario, 0)
+    assert list(store.glob("results/0/*"))
 
 
 def test_recovery_from_empty_disks_finds_an_added_node(create_scenario):

@@ -158,15 +158,3 @@ tests:
       - { series: 'asterism_collector_acknowledged_reports_total{job="asterism",instance="b"}', values: 0x99 }
     alert_rule_test:
       - { alertname: AsterismTrafficStopped, eval_time: 99m }
-  # The store fails from minute 5 to minute 45.
-  - interval: 1m
-    input_series:
-      - { series: 'asterism_report_log_outage_seconds{job="asterism",instance="a"}', values: 0x4 0+60x40 0x9 }
-    alert_rule_test:
-      - { alertname: AsterismReportLogBehind, eval_time: 34m }
-      - alertname: AsterismReportLogBehind
-        eval_time: 37m
-        exp_alerts:
-          - exp_labels: { job: asterism, instance: a, severity: critical }
-            exp_annotations: { summary: "The report log has lacked the reports of a for 30 minutes, and no epoch closes without its store." }
-      - { alertname: AsterismReportLogBehind, eval_time: 50m }

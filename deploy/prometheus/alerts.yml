@@ -41,10 +41,6 @@ groups:
         expr: increase(asterism_repairs_total[1h]) + increase(asterism_disk_errors_total[1h]) > 0
         labels: { severity: warning }
         annotations: { summary: "The disk of {{ $labels.instance }} returned an error or damaged data." }
-      - alert: AsterismReportLogBehind
-        expr: asterism_report_log_outage_seconds > 1800
-        labels: { severity: critical }
-        annotations: { summary: "The report log has lacked the reports of {{ $labels.instance }} for 30 minutes, and no epoch closes without its store." }
       - alert: AsterismCertificateExpiring
         expr: asterism_certificate_expiry_timestamp_seconds{job=~"asterism.*"} - time() < 30 * 86400
         for: 5m

@@ -118,8 +118,9 @@ pub struct ClusterConfig {
     pub expect_relays: bool,
     /// The report log has each epoch's key wrapped to this one. See [`crate::RecoveryKey`].
     pub recovery_public_key: Option<asterism_envelope::EnvelopeKey>,
-    /// The disk space for objects that wait while the report log's store is down.
-    pub report_log_backlog_mib: u64,
+    /// Has no effect. `init` of release 0.4.0 wrote it.
+    #[serde(skip_serializing)]
+    pub report_log_backlog_mib: Option<u64>,
 }
 
 impl Default for ClusterConfig {
@@ -133,7 +134,7 @@ impl Default for ClusterConfig {
             rebuild_delay_s: 120,
             expect_relays: false,
             recovery_public_key: None,
-            report_log_backlog_mib: 16_384,
+            report_log_backlog_mib: None,
         }
     }
 }

@@ -6,7 +6,6 @@
 mod admin;
 mod config;
 mod epoch_vector;
-mod gap_exchange;
 mod health;
 mod intake_rules;
 mod metric_record;
@@ -31,7 +30,6 @@ use asterism_shard::{ShardId, ShardQuery, ShardResponse};
 use bytes::Bytes;
 pub use config::{ClusterConfig, ClusterSettings, Genesis, MAX_FULL_REPLICA_COUNT, Member, NodeId};
 pub use epoch_vector::EpochVector;
-pub use gap_exchange::{GapAnswers, GapRequest};
 pub use health::{Acknowledgement, Cause, CauseCode, Health, HealthState, Severity};
 pub use intake_rules::Refusal;
 pub use metric_record::{MetricAnnotations, MetricRecord};
@@ -128,14 +126,6 @@ pub trait Cluster: Send + Sync + 'static {
     /// The cluster commits [`ClusterView::public_keys`] from them, and checks its clocks.
     fn report_randomness(&self, documents: Vec<Option<KeysDocument>>);
 
-    /// Returns the open gaps of the report log, for the randomness replicas to keep, or `None` while the
-    /// node knows no log.
-    async fn create_gap_request(&self) -> Option<GapRequest>;
-
-    /// Passes on the answers to such a request, after each of them. The cluster acknowledges the reports
-    /// of a gap once it is stored, and marks the epoch of each gap that it has forgotten.
-    fn report_gap_answers(&self, answers: GapAnswers);
-
     /// Passes on the state of a relay. Returns `None` until the node is ready and every node is upgraded.
     async fn sync_relay(&self, sync: RelaySync) -> Option<RelayDirective>;
 }
@@ -212,6 +202,9 @@ pub enum Unavailable {
     /// The counts may be too low until the replay, which has this progress in percent, has ended.
     #[error("the epoch is being replayed from the report log, and {0}% is done")]
     Replaying(u8),
+    /// The node cannot write the reports to the report log. No node sends this to another.
+    #[error("the store of the report log is down, too slow, or not this cluster's")]
+    ReportLog,
 }
 
 /// A resource that must be shared fairly, because little of it is left. Later ones are more urgent.

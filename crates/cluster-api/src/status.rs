@@ -56,7 +56,7 @@ impl ClusterStatus {
         match names.is_empty() {
             true => Ok(()),
             false => Err(format!(
-                "the relays {names:?} have not reported release 0.4 or later, so no epoch could \
+                "the relays {names:?} have not reported release 0.4.0 or later, so no epoch could \
                  close with a named schedule; upgrade every node, then upgrade and start these \
                  relays or remove them, and repeat the command"
             )),

@@ -118,7 +118,13 @@ fn node_opens_with_mutated_state_unless_it_names_another_node() {
                 while node.poll_action().is_some() {}
                 assert!(!node.create_view().is_ready);
             }
-            Err(error) => assert!(matches!(error, NodeError::WrongNode { .. }), "{error}"),
+            Err(error) => assert!(
+                matches!(
+                    error,
+                    NodeError::WrongNode { .. } | NodeError::WrongCluster { .. }
+                ),
+                "{error}"
+            ),
         },
     );
 }

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use asterism_cluster_api::{
-    AdminCommand, AdminError, Cause, ClusterStatus, ClusterView, GapAnswers, GapRequest, Health,
-    IntakeOutcome, NodeId, ReadError, ReplayBatch, ReplayOutput, Submission, TimeReading,
+    AdminCommand, AdminError, Cause, ClusterStatus, ClusterView, Health, IntakeOutcome, NodeId,
+    ReadError, ReplayBatch, ReplayOutput, Submission, TimeReading,
 };
 use asterism_envelope::{RelayDirective, RelaySync, VerificationKey};
 use asterism_protocol::{Epoch, KeysDocument};
@@ -63,10 +63,6 @@ pub enum Event {
     SyncRelay(Box<RelaySync>, Reply<Option<RelayDirective>>),
     /// See [`asterism_cluster_api::Cluster::report_randomness`].
     ReportRandomness(Vec<Option<KeysDocument>>),
-    /// See [`asterism_cluster_api::Cluster::create_gap_request`].
-    CreateGapRequest(Reply<Option<GapRequest>>),
-    /// See [`asterism_cluster_api::Cluster::report_gap_answers`].
-    ReportGapAnswers(GapAnswers),
     /// See [`asterism_cluster_api::Cluster::take_replay_batch`].
     TakeReplayBatch(Reply<ReplayBatch>),
     /// See [`asterism_cluster_api::Cluster::finish_replay_batch`].

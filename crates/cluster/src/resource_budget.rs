@@ -27,15 +27,13 @@ pub(crate) enum MemoryUse {
     Echoes,
     /// The objects of the report log that a replay has read.
     Replay,
-    /// The objects of the report log that neither the store nor the disk takes.
-    UnsavedObjects,
 }
 
 /// A kind of write. Each may use the free space down to its own floor, so the later ones continue
 /// after the earlier ones have stopped.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 pub(crate) enum DiskUse {
-    /// The reports of a metric above its share, and the backlog of the report log.
+    /// The reports of a metric above its share.
     LargeMetric,
     /// The reports of an epoch above its share.
     LargeEpoch,
@@ -64,7 +62,6 @@ impl ResourceBudget {
             MemoryUse::ShardBacklog | MemoryUse::Echoes => (16, 4 * MIB, 32 * MIB),
             MemoryUse::EntryCache => (32, 2 * MIB, 16 * MIB),
             MemoryUse::Replay => (8, 8 * MIB, u64::MAX),
-            MemoryUse::UnsavedObjects => (32, 0, u64::MAX),
         };
         (self.memory_bytes / divisor).clamp(min_bytes, max_bytes)
     }

@@ -114,7 +114,6 @@ impl StoreContinuation {
     /// never gets one. An operator waits for a recovery, and a download has other sources.
     fn get_retry_duration_ms(&self) -> Option<u64> {
         match self {
-            Self::Log(_) => Some(0),
             Self::Recovery { .. } | Self::Download { .. } => Some(BOUNDED_RETRY_DURATION_MS),
             Self::Probe => Some(0),
             _ => None,
@@ -215,7 +214,7 @@ impl StoreCallTable {
 
     /// Appends the attempts that are due and within the limits to `actions`.
     pub fn start_due_calls(&mut self, now_ms: u64, actions: &mut VecDeque<Action>) {
-        if self.calls.values().any(|call| self.is_held(call))
+        if (self.owner_check.has_passed() || self.calls.values().any(|call| self.is_held(call)))
             && let Some(request) = self.owner_check.poll_request(now_ms)
         {
             self.insert_call(Box::new(move || request), StoreContinuation::OwnerCheck);

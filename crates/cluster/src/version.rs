@@ -76,6 +76,7 @@ impl Versioned for Request {
 impl Versioned for Response {
     fn get_required_version(&self) -> FormatVersion {
         match self {
+            Self::Failed(Unavailable::ReportLog) => FormatVersion::V6,
             Self::Replayed(_)
             | Self::Failed(Unavailable::Replaying(_))
             | Self::IntakeCommitted(..)

@@ -19,9 +19,8 @@ pub struct CollectorConfig {
     /// PEM file of the CA that signs the replicas' certificates. Default: the system's roots.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub randomness_ca_certificate_path: Option<PathBuf>,
-    /// The `gap_token` of `randomness.json`. Without it, strangers can use up a new replica's space for
-    /// the gaps of the report log.
-    #[serde(skip_serializing_if = "Option::is_none")]
+    /// Has no effect. `init` of release 0.4.0 wrote it.
+    #[serde(skip_serializing)]
     pub randomness_gap_token: Option<String>,
     /// Key file of the Oblivious HTTP gateway, equal on all collectors. Default: no gateway.
     #[serde(skip_serializing_if = "Option::is_none")]

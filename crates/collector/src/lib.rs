@@ -19,7 +19,6 @@
 
 mod certificate_probe;
 mod config;
-mod gap_exchange;
 mod ingest;
 mod key_file;
 mod metrics;
@@ -41,7 +40,6 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use crate::config::CollectorConfig;
-use crate::gap_exchange::GapExchange;
 use crate::ingest::admission::Admission;
 use crate::ingest::catalog::SharedCatalog;
 use crate::ingest::fair_share::{FlowAccounts, maintain_accounts};
@@ -94,13 +92,11 @@ pub fn start_collector(
     });
     (context.admission.pause_detector.start_thread()).map_err(CollectorError::Thread)?;
     let poller = RandomnessPoller::new(context.clone())?;
-    let gap_exchange = GapExchange::new(context.clone())?;
     let pool = WorkerPool::start("collector", context.config.get_thread_count())
         .map_err(CollectorError::Thread)?;
     let catalog = Arc::new(SharedCatalog::new(context.clone()));
     let background_tasks = [
         tokio::spawn(poller.poll_replicas()),
-        tokio::spawn(gap_exchange.exchange_gaps()),
         tokio::spawn(catalog.clone().follow_cluster()),
         tokio::spawn(maintain_accounts(context.clone())),
     ]

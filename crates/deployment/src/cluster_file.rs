@@ -53,9 +53,6 @@ pub struct ClusterFile {
     /// The equivalent of `ca_certificate` for the randomness replicas.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub randomness_ca_certificate: Option<String>,
-    /// The collectors' `randomness_gap_token`.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub randomness_gap_token: Option<String>,
     /// The equivalent of `ca_certificate` for the relays.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub relay_ca_certificate: Option<String>,

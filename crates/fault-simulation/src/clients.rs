@@ -18,7 +18,7 @@ use crate::simulation::{ProcessId, Simulation};
 use crate::workload::DEEPEST_METRIC_INDEX;
 
 const REQUEST_TIMEOUT_MS: u64 = 2000;
-/// With a majority up, a client that keeps retrying is acknowledged within this time.
+/// With a majority and the store up, a client that keeps retrying is acknowledged within this time.
 const ACKNOWLEDGEMENT_DEADLINE_MS: u64 = 40_000;
 
 impl Simulation {
@@ -116,7 +116,11 @@ impl Simulation {
         if self.now_ms > self.scenario.schedules().close_ms(epoch) + 3000 {
             return;
         }
-        let waited_ms = self.now_ms - tracked.first_attempt_ms.unwrap_or(self.now_ms);
+        if self.store.outage.is_some() {
+            self.model.last_store_outage_ms = self.now_ms;
+        }
+        let start_ms = tracked.first_attempt_ms.unwrap_or(self.now_ms);
+        let waited_ms = self.now_ms - start_ms.max(self.model.last_store_outage_ms);
         assert!(
             waited_ms < ACKNOWLEDGEMENT_DEADLINE_MS
                 || tracked.acknowledged_ms.is_some()

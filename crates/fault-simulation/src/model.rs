@@ -39,8 +39,8 @@ pub(crate) struct Model {
     pub stopped_epochs: BTreeSet<Epoch>,
     /// The last time at which the faults may have left a group without a majority.
     pub last_outage_ms: u64,
-    /// Until when reads may wait for the randomness replicas after that.
-    pub replica_wait_end_ms: u64,
+    /// The last time at which the store of the report log was down.
+    pub last_store_outage_ms: u64,
     /// The last time at which a reader had every row that was due.
     pub last_timely_read_ms: u64,
     /// When the commits were made that only the lost nodes of a recovery may have had.

@@ -3,16 +3,14 @@
 use std::collections::BTreeMap;
 
 use asterism_cluster::Event;
-use asterism_cluster_api::{ClusterView, GapAnswers, GapRequest, NodeId};
-use asterism_protocol::{Epoch, GapsDocument, KeysDocument, PublicKeyBytes};
+use asterism_cluster_api::{ClusterView, NodeId};
+use asterism_protocol::{Epoch, KeysDocument, PublicKeyBytes};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use crate::scenario::Profile;
 use crate::simulation::{ProcessId, Simulation};
 
 const POLL_INTERVAL_MS: u64 = 1000;
-/// Longer than a replay of the last objects, like a request to another region.
-const GAP_RESPONSE_DELAY_MS: u64 = 400;
 const WEEK_MS: i64 = 7 * 24 * 3_600_000;
 
 #[derive(Default)]
@@ -20,8 +18,6 @@ pub(crate) struct RandomnessService {
     pub replicas: [RandomnessReplica; 2],
     /// The first key of each epoch that any node published.
     pub published_keys: BTreeMap<Epoch, PublicKeyBytes>,
-    /// By replica and `log_id`. A restored replica keeps them, so only an outage hides one.
-    pub gaps: BTreeMap<(usize, u64), GapsDocument>,
     has_faults: bool,
 }
 
@@ -85,9 +81,6 @@ impl Simulation {
             let documents = documents.to_vec();
             self.schedule_input(id, 2, Event::ReportRandomness(documents));
         }
-        for node in Vec::from_iter(self.hosts.keys().copied()) {
-            self.exchange_gaps(node);
-        }
         self.schedule_event(POLL_INTERVAL_MS, Self::poll_randomness);
     }
 
@@ -95,38 +88,6 @@ impl Simulation {
     fn find_collector(&self, node: NodeId) -> Option<ProcessId> {
         let host = self.hosts.get(&node).filter(|_| node.0.is_multiple_of(2))?;
         Some(host.process.as_ref()?.id)
-    }
-
-    /// Stores the gaps of `node` at the replicas, and passes on theirs. Node 3 gets only the answer that
-    /// its acknowledgements need, and otherwise depends on its peers, like a node without a collector.
-    pub fn exchange_gaps(&mut self, node: NodeId) {
-        let Some(id) = (self.hosts.get(&node)).and_then(|host| Some(host.process.as_ref()?.id))
-        else {
-            return;
-        };
-        let has_collector = node != NodeId(3);
-        let reply = self.create_reply(move |simulation, request: Option<GapRequest>| {
-            let Some(request) =
-                request.filter(|own| has_collector || !own.document.gaps.is_empty())
-            else {
-                return;
-            };
-            let service = &mut simulation.randomness;
-            let mut answers = GapAnswers::new(request, service.replicas.len());
-            for index in (0..2).filter(|&index| !service.replicas[index].is_down) {
-                let GapsDocument { log_id, gaps } = &answers.request.document;
-                let known = service.gaps.entry((index, *log_id)).or_default();
-                known.merge_gaps(gaps);
-                if has_collector {
-                    answers.add_answer(&known.gaps);
-                } else if !answers.has_write_quorum() {
-                    answers.add_answer(&[]);
-                }
-            }
-            let event = Event::ReportGapAnswers(answers);
-            simulation.schedule_input(id, GAP_RESPONSE_DELAY_MS, event);
-        });
-        self.schedule_input(id, 0, Event::CreateGapRequest(Box::new(reply)));
     }
 
     /// Stops, restores and reseeds replicas and moves their clocks, beside the faults of the nodes.

@@ -13,8 +13,6 @@ use crate::workload::CachedKey;
 
 /// With a majority up, a committed report is visible after this time.
 const REVEAL_DEADLINE_MS: u64 = 30_000;
-/// After a restart without a healthy majority, reads wait up to this long for a randomness replica that is down.
-const REPLICA_WAIT_MS: u64 = 480_000;
 const TIMELINESS_CHECK_INTERVAL_MS: u64 = 3000;
 
 pub(crate) fn create_rows_query() -> ShardQuery {
@@ -76,20 +74,6 @@ impl Simulation {
         self.schedule_event(interval_ms, Self::read_random_shard);
         if !self.has_healthy_majority() {
             self.model.last_outage_ms = self.now_ms;
-            let has_restart = (self.hosts.values().filter(|host| host.is_storage)).any(|host| {
-                (host.process.as_ref())
-                    .is_none_or(|own| self.now_ms < own.start_ms + REVEAL_DEADLINE_MS)
-            });
-            if has_restart && self.scenario.has_report_log {
-                self.model.replica_wait_end_ms = self.now_ms + REPLICA_WAIT_MS;
-            }
-        } else if self.randomness.replicas.iter().all(|own| !own.is_down) {
-            // Each collector asks the replicas once per second.
-            let end_ms = &mut self.model.replica_wait_end_ms;
-            *end_ms = (*end_ms).min(self.now_ms + 1500);
-        } else if self.now_ms < self.model.replica_wait_end_ms {
-            self.model.replica_wait_end_ms = self.model.last_outage_ms + REPLICA_WAIT_MS;
-            self.model.last_timely_read_ms = self.now_ms;
         }
         let Some(process) = self.select_ready_process() else {
             return;

@@ -37,7 +37,6 @@ impl Simulation {
     pub fn check_view(&mut self, view: &ClusterView) {
         self.check_public_keys(view);
         self.check_epoch_keys(view);
-        self.exchange_gaps(view.node_id);
         for (&epoch, record) in &view.epochs {
             if record.is_incomplete {
                 self.record_undecidable_epochs();
@@ -45,13 +44,13 @@ impl Simulation {
             let may_be_marked = self.may_mark_epoch(epoch);
             // The mark of an epoch that no node has created is a stopped record.
             let is_skipped = record.is_stopped
-                && (!self.scenario.has_report_log || self.faults.missed_epochs.contains(&epoch))
+                && !self.scenario.has_report_log
                 && (self.model.skipped_epochs.contains(&epoch)
                     || (self.hosts.values()).all(|host| !host.observed_epochs.contains(&epoch)));
             assert!(
                 !self.model.is_log_complete
-                    || is_skipped
-                    || !record.is_stopped && (!record.is_incomplete || may_be_marked),
+                    || (!record.is_stopped || is_skipped)
+                        && (!record.is_incomplete || may_be_marked),
                 "node {} shows epoch {epoch} as incomplete or stopped, although the report log is complete",
                 view.node_id
             );
@@ -117,7 +116,6 @@ impl Simulation {
     pub fn verify_final_state(&mut self) {
         let last_epoch =
             EpochVector::from_iter(self.scenario.iterate_epochs(self.now_ms..=self.now_ms));
-        self.recover_after_fork(RECOVERY_TIMEOUT_MS);
         self.run_until("every node is ready", RECOVERY_TIMEOUT_MS, |simulation| {
             simulation.faults.is_idle() && simulation.are_all_ready()
         });
@@ -200,9 +198,6 @@ impl Simulation {
     fn verify_health(&mut self) {
         let has_loss = self.summary.incomplete_epoch_count > 0;
         let may_have_forked = self.faults.may_have_forked;
-        let epochs = self.faults.gap_epochs.iter().copied();
-        let unverifiable_epochs =
-            Vec::from_iter(epochs.filter(|&epoch| self.is_unverifiable(epoch)));
         let is_expected = |cause: &Cause| {
             cause.severity == Severity::Info
                 || cause.has_code(CauseCode::RemovedNodeNotErased)
@@ -210,12 +205,6 @@ impl Simulation {
                 || may_have_forked
                     && cause.has_code(CauseCode::OldDiskVoted)
                     && cause.epochs.is_empty()
-                || cause.has_code(CauseCode::OldDiskVoted)
-                    && !cause.epochs.is_empty()
-                    && cause
-                        .epochs
-                        .iter()
-                        .all(|epoch| unverifiable_epochs.contains(epoch))
                 || has_loss && cause.has_code(CauseCode::RelayEnvelopesLost)
         };
         self.run_until("no cause remains", RECOVERY_TIMEOUT_MS, |simulation| {
@@ -241,10 +230,7 @@ impl Simulation {
         );
     }
 
-    fn verify_disks(&mut self, last_epoch: EpochVector) {
-        for id in Vec::from_iter(self.hosts.keys().copied()) {
-            self.check_repair_count(id);
-        }
+    fn verify_disks(&self, last_epoch: EpochVector) {
         for (id, host) in &self.hosts {
             let stored_epochs = list_stored_epochs(&host.disk);
             assert!(
@@ -262,6 +248,7 @@ impl Simulation {
                 sizes.sum::<u64>() < MAX_METADATA_BYTES,
                 "node {id} leaks metadata files"
             );
+            self.check_repair_count(*id);
             let gauges = host
                 .process
                 .as_ref()

@@ -10,7 +10,6 @@ mod calendar;
 mod documents;
 mod epoch;
 mod field;
-mod gaps;
 mod gcm;
 mod hop;
 mod layer;
@@ -37,7 +36,6 @@ pub use batch::{
 pub use buckets::{Boundaries, Buckets, BucketsError, Scale};
 pub use documents::{CollectorConfigDocument, KeysDocument, PublicKeyBytes};
 pub use epoch::{Epoch, InvalidScheduleId, SLOTS_PER_EPOCH, ScheduleId, Slot};
-pub use gaps::{GAPS_PATH, Gap, GapsDocument, MAX_GAP_COUNT, MAX_GAPS_DOCUMENT_BYTES};
 pub use hop::is_confidential_hop;
 pub use layer::{
     InvalidLayer, LAYER_CONTEXT_SIZE_BYTES, LayerCipher, LayerContext, read_tag, split_record,

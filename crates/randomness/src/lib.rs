@@ -13,7 +13,6 @@ mod admin;
 mod config;
 mod error;
 mod evaluator;
-mod gap_store;
 mod metrics;
 mod public_api;
 mod queue;
@@ -21,7 +20,7 @@ mod replica;
 mod server;
 mod setup;
 
-pub use admin::{AdminClient, ReplicaStatus, derive_forwarding_token, derive_gap_token};
+pub use admin::{AdminClient, ReplicaStatus, derive_forwarding_token};
 pub use config::{RandomnessConfig, RateLimitConfig};
 pub use error::RandomnessError;
 pub use replica::{Clock, ClockReading, SystemClock};

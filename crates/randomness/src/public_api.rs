@@ -14,16 +14,13 @@ use asterism_oprf::{
     ELEMENT_SIZE_BYTES, MAX_BATCH_SIZE, NO_PROOF_QUERY, count_elements, parse_evaluation_path,
     reject_invalid_elements,
 };
-use asterism_protocol::{Epoch, GAPS_PATH};
+use asterism_protocol::Epoch;
 use bytes::Bytes;
 use reqwest::header::{AUTHORIZATION, HeaderValue, WWW_AUTHENTICATE};
-use zeroize::Zeroizing;
 
 use crate::RandomnessConfig;
-use crate::admin::ReplicaSecret;
 use crate::admin::WatchedSecret;
 use crate::evaluator::{Evaluation, EvaluationError, Evaluator};
-use crate::gap_store::GapStore;
 use crate::metrics::RequestMetrics;
 use crate::replica::KeyError;
 use crate::server::SharedReplica;
@@ -36,7 +33,6 @@ pub(crate) struct PublicApi {
     address_resolver: AddressResolver,
     secret: WatchedSecret,
     pub evaluator: Evaluator,
-    gaps: Arc<GapStore>,
     start_time: Instant,
     metrics: RequestMetrics,
 }
@@ -46,7 +42,6 @@ impl PublicApi {
         replica: Arc<SharedReplica>,
         config: &RandomnessConfig,
         secret: WatchedSecret,
-        gaps: Arc<GapStore>,
         metrics: RequestMetrics,
     ) -> crate::Result<Self> {
         let limit = &config.rate_limit;
@@ -54,7 +49,6 @@ impl PublicApi {
             rate_limiter: RateLimiter::new(limit.evaluations_per_s, limit.burst_evaluations),
             address_resolver: limit.to_address_resolver()?,
             secret,
-            gaps,
             evaluator: Evaluator::start(&replica),
             replica,
             start_time: Instant::now(),
@@ -81,10 +75,6 @@ impl PublicApi {
             (&Method::GET, "/v1/keys") => {
                 let document = self.replica.get_keys_document()?;
                 return Ok(build_json_response(&document));
-            }
-            (_, GAPS_PATH) => {
-                let has_token = self.has_token(&request, ReplicaSecret::derive_gap_token);
-                return self.gaps.handle_request(request, has_token).await;
             }
             (_, "/v1/keys") => return Err(Problem::method_not_allowed("GET")),
             (_, path) => (path.strip_suffix("-merged")).map_or((path, false), |path| (path, true)),
@@ -116,20 +106,16 @@ impl PublicApi {
         Ok(build_response(OCTET_STREAM, body))
     }
 
-    fn has_token(
-        &self,
-        request: &Request,
-        derive_token: fn(&ReplicaSecret) -> Zeroizing<String>,
-    ) -> bool {
+    fn has_forwarding_token(&self, request: &Request) -> bool {
         let header = request.headers().get(AUTHORIZATION);
         let token = header.and_then(|value| BearerToken::parse(value.as_bytes()));
         let expected = (self.secret.borrow().as_ref())
-            .map(|secret| BearerToken::new(derive_token(secret).as_bytes()));
+            .map(|secret| BearerToken::new(secret.derive_forwarding_token().as_bytes()));
         expected.is_some() && token == expected
     }
 
     fn authenticate_relay(&self, request: &Request) -> Result<(), Problem> {
-        if self.has_token(request, ReplicaSecret::derive_forwarding_token) {
+        if self.has_forwarding_token(request) {
             return Ok(());
         }
         let detail = "expected Authorization: Bearer <token> with this service's forwarding token";

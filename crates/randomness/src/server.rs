@@ -15,7 +15,6 @@ use tokio::task::JoinError;
 use tokio_util::sync::CancellationToken;
 
 use crate::admin::{AdminApi, Peers};
-use crate::gap_store::GapStore;
 use crate::metrics::{RequestMetrics, StatusMetrics};
 use crate::public_api::PublicApi;
 use crate::replica::{KeyError, Replica, STATE_FILE_NAME};
@@ -91,7 +90,6 @@ impl Server {
             .collect::<Result<Vec<_>>>()?;
         let replica = SharedReplica::new(replicas, clock);
         let peers = Arc::new(Peers::new(&config, replica.clone())?);
-        let gaps = Arc::new(GapStore::open(Arc::new(open_disk(data_directory)?)));
 
         let metrics = registry.sub_registry_with_prefix("randomness");
         listener.register_metrics(metrics);
@@ -99,7 +97,6 @@ impl Server {
             replica.clone(),
             &config,
             peers.get_secret(),
-            gaps.clone(),
             RequestMetrics::new(metrics),
         )?);
         let api = public_api.clone();
@@ -138,16 +135,12 @@ impl Server {
             pool.run_accept_loop(accept_loop).await
         };
         let run_timers = async {
-            let timers = futures::future::join3(
-                peers.poll_periodically(),
-                tick_periodically(&replica),
-                gaps.save_periodically(),
-            );
+            let timers =
+                futures::future::join(peers.poll_periodically(), tick_periodically(&replica));
             shutdown.run_until_cancelled(timers).await;
             Ok(())
         };
         tokio::try_join!(serve_admin, serve_clients, run_timers)?;
-        gaps.save_changes();
         replica.iterate_schedules().try_for_each(|mut replica| {
             replica.save_timeout = None;
             replica.save_state()

@@ -1,4 +1,4 @@
-//! `report-log set`: gives the nodes of an upgraded cluster a report log.
+//! `report-log set`: gives the nodes a report log, or a new store for it.
 
 use std::net::SocketAddr;
 
@@ -27,6 +27,9 @@ pub enum Arguments {
         /// Create a new recovery-key.json in place of one that is lost or leaked.
         #[arg(long)]
         replace_recovery_key: bool,
+        /// Replace the nodes' store, which is lost for good, by an empty one. The open epochs then have a gap.
+        #[arg(long)]
+        replace_lost: bool,
     },
 }
 
@@ -36,6 +39,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         url,
         bucket,
         replace_recovery_key,
+        replace_lost,
     } = arguments;
     let directory = &cluster.directory;
     let node_directories = layout::find_node_directories(directory)?;
@@ -72,13 +76,14 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         .iter()
         .flat_map(|config| &config.report_log)
         .peekable();
-    location
-        .check_store(former_sections.peek().is_none())
-        .await?;
+    let is_first_store = former_sections.peek().is_none();
+    let is_replaced = !former_sections.all(|former| is_same_store(former, &section));
+    (location.check_store(is_first_store || is_replaced && replace_lost)).await?;
     ensure!(
-        former_sections.all(|former| is_same_store(former, &section)),
+        !is_replaced || replace_lost,
         "the nodes have another report log, and a new one would lack their epochs; to move it, stop \
-         the nodes, copy the objects, and edit [report_log] in each config.toml"
+         the nodes, copy the objects, and edit [report_log] in each config.toml; if it is lost for \
+         good, add --replace-lost"
     );
     if is_local {
         location.create_directory(directory)?;
@@ -96,8 +101,12 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         Some(_) => format!("config.toml and {}", layout::REPORT_LOG_CREDENTIALS_FILE),
         None => layout::CONFIG_FILE.into(),
     };
+    let last_step = match replace_lost {
+        true => " Then run `asterism recover --yes`.",
+        false => "",
+    };
     print_line(format_args!(
-        "Back up {}. Copy each node's {copied_files} to its machine, and restart the nodes one at a time.",
+        "Back up {}. Copy each node's {copied_files} to its machine, and restart the nodes one at a time.{last_step}",
         directory.join(layout::RECOVERY_KEY_FILE).display()
     ))
 }

@@ -149,7 +149,6 @@ impl NodeTemplate {
             report_log: Some(log_location.to_config()),
             collector: Some(CollectorConfig {
                 randomness_urls: cluster.randomness_urls.clone(),
-                randomness_gap_token: cluster.randomness_gap_token.clone(),
                 randomness_ca_certificate_path: randomness_ca
                     .map(|_| layout::RANDOMNESS_CA_FILE.into()),
                 ohttp_key_path: Some(layout::OHTTP_KEY_FILE.into()),

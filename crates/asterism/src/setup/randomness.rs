@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use asterism_deployment::ClusterFile;
 use asterism_protocol::{EpochSchedule, NamedSchedule, Schedules};
 use asterism_randomness::{
-    RandomnessConfig, RateLimitConfig, ReplicaPaths, Seeding, derive_gap_token, initialize_replicas,
+    RandomnessConfig, RateLimitConfig, ReplicaPaths, Seeding, initialize_replicas,
 };
 use serde::{Deserialize, Serialize};
 
@@ -19,7 +19,7 @@ use crate::config::Config;
 use crate::files::{create_private_directory, write_json_file, write_private_file};
 use crate::input::read_toml;
 
-/// `randomness.json`: what a cluster needs to know about a randomness service. Only `gap_token` is not public.
+/// `randomness.json`: what a cluster needs to know about a randomness service. It has no secret.
 #[derive(Serialize, Deserialize)]
 pub struct RandomnessService {
     pub urls: Vec<String>,
@@ -32,9 +32,6 @@ pub struct RandomnessService {
     /// Absent if the replicas use plain HTTP or publicly trusted certificates.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ca_certificate: Option<String>,
-    /// See [`derive_gap_token`]. A file of release 0.3.1 lacks it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub gap_token: Option<String>,
 }
 
 impl RandomnessService {
@@ -56,9 +53,7 @@ impl RandomnessService {
 
     /// Loads the file of the randomness operator's `directory`.
     pub fn load_own(directory: &Path) -> Result<Self> {
-        let mut service = Self::load(&directory.join(layout::RANDOMNESS_SERVICE_FILE))?;
-        service.gap_token = read_gap_token(directory).or(service.gap_token);
-        Ok(service)
+        Self::load(&directory.join(layout::RANDOMNESS_SERVICE_FILE))
     }
 
     /// Writes `randomness.json`, and tells the cluster if it is in the same `directory`.
@@ -125,10 +120,6 @@ impl RandomnessService {
             }
             let urls = self.urls.iter().collect();
             needs_restart |= set_config_value(node_directory, "collector.randomness_urls", urls)?;
-            if let Some(token) = &self.gap_token {
-                let key = "collector.randomness_gap_token";
-                needs_restart |= set_config_value(node_directory, key, token.as_str().into())?;
-            }
             if is_first_ca {
                 let key = "collector.randomness_ca_certificate_path";
                 needs_restart |=
@@ -148,7 +139,6 @@ impl RandomnessService {
         file.randomness_urls = self.urls.clone();
         file.public_randomness_urls = self.public_urls.clone();
         file.randomness_ca_certificate = self.ca_certificate.clone();
-        file.randomness_gap_token = self.gap_token.clone();
     }
 
     /// Returns a cluster file with this service and no nodes.
@@ -213,23 +203,9 @@ pub fn create_randomness_service(
         epochs,
         named_schedules,
         ca_certificate: authority.map(|authority| authority.certificate_pem().to_owned()),
-        gap_token: Some(derive_gap_token(&replicas[0].secret_path)?.to_string()),
     };
     write_json_file(&directory.join(layout::RANDOMNESS_SERVICE_FILE), &service)?;
     Ok(service)
-}
-
-/// Returns `None` if `directory` has no replica with a readable `replica.key`.
-fn read_gap_token(directory: &Path) -> Option<String> {
-    std::fs::read_dir(directory)
-        .ok()?
-        .flatten()
-        .find_map(|entry| {
-            let config: Config = read_toml(&entry.path().join(layout::CONFIG_FILE)).ok()?;
-            let token =
-                derive_gap_token(&entry.path().join(config.randomness?.secret_path)).ok()?;
-            Some(token.to_string())
-        })
 }
 
 fn build_replica_config(

@@ -3,6 +3,7 @@
 use std::fs;
 use std::os::unix::fs::symlink;
 use std::sync::Arc;
+use std::time::Duration;
 
 use asterism_protocol::{HEADER_SIZE_BYTES, TAG_SIZE_BYTES};
 use asterism_report_log::{ReportLogConfig, Store, StoreRequest, StoreResponse};
@@ -36,13 +37,6 @@ async fn read_objects(store: &dyn Store, prefix: &str) -> Vec<(String, Vec<u8>)>
     objects
 }
 
-fn read_backlog(cluster: &TestCluster) -> Vec<Vec<u8>> {
-    let paths =
-        TestCluster::NODE_NAMES.map(|name| cluster.directory.get_path(name).join("data/backlog"));
-    let files = paths.iter().flat_map(|path| list_files(path));
-    files.flat_map(fs::read).collect()
-}
-
 fn contains_pattern(content: &[u8], pattern: &[u8]) -> bool {
     memchr::memmem::find(content, pattern).is_some()
 }
@@ -67,7 +61,7 @@ async fn start_with_directory(options: &str) -> (TestCluster, Arc<dyn Store>, im
     (cluster, config.open_store().unwrap(), set_reachable)
 }
 
-/// Logs reports directly and through the backlog, and searches everything after the close.
+/// Logs reports before and across an outage, and searches everything after the close.
 async fn check_close(cluster: &TestCluster, store: &dyn Store, set_reachable: impl Fn(bool)) {
     let fleet = Fleet::new(cluster).await;
     fleet.report_once("rare/a/b", 49).await;
@@ -88,13 +82,16 @@ async fn check_close(cluster: &TestCluster, store: &dyn Store, set_reachable: im
     );
 
     set_reachable(false);
-    fleet.report_once("common/a/b", 50).await;
-    let backlog = read_backlog(cluster);
-    assert!(!backlog.is_empty());
-    set_reachable(true);
+    let end_outage = async {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        assert_eq!(fleet.count_reports(), 49);
+        set_reachable(true);
+    };
+    tokio::join!(fleet.report_once("common/a/b", 50), end_outage);
 
-    // The end of each object and file is ciphertext.
-    let contents = objects.iter().map(|(_, content)| content).chain(&backlog);
+    // The end of each object is ciphertext.
+    let objects = read_objects(store, "epochs/0").await;
+    let contents = objects.iter().map(|(_, content)| content);
     let ends = contents.filter_map(|content| content.rchunks_exact(PATTERN_SIZE_BYTES).nth(1));
     let patterns = Vec::from_iter(ends.chain([share]));
     let deletion = cluster.find_epoch_pointer(0, "deletion").await;
@@ -183,35 +180,29 @@ async fn close_leaves_no_share_ciphertext_or_key_in_a_bucket() {
 }
 
 #[tokio::test]
-async fn outage_raises_an_alert_while_values_appear_and_the_log_then_catches_up() {
+async fn outage_raises_an_alert_and_delays_acknowledgements_until_the_store_returns() {
     let (cluster, store, set_reachable) = start_with_directory("").await;
     let fleet = Fleet::new(&cluster).await;
     set_reachable(false);
-    fleet.report_once("a/b/c", 50).await;
+    let end_outage = async {
+        cluster.wait_for_cause("report_log_failing", true).await;
+        let url = &cluster.load_file().operator_urls[0];
+        let read_outage = async || {
+            let metrics = cluster.read_operator(url, "/metrics").await.unwrap();
+            let mut lines = metrics.lines();
+            let outage_s =
+                lines.find_map(|line| line.strip_prefix("asterism_report_log_outage_seconds "));
+            outage_s.unwrap().parse::<f64>().unwrap() > 0.0
+        };
+        wait_until_equal("the node measures the outage", read_outage, true).await;
+        assert_eq!(fleet.count_reports(), 0);
+        assert_eq!(read_objects(&*store, "epochs/0/log").await, []);
+        set_reachable(true);
+    };
+    tokio::join!(fleet.report_once("a/b/c", 50), end_outage);
     cluster.wait_for_rows(0, &build_rows("a/b/c", 50, 50)).await;
-    cluster.wait_for_cause("report_log_failing", true).await;
-    cluster.wait_for_cause("report_log_gap", true).await;
-    let url = &cluster.load_file().operator_urls[0];
-    let metrics = cluster.read_operator(url, "/metrics").await.unwrap();
-    let mut lines = metrics.lines();
-    let outage_s = lines.find_map(|line| line.strip_prefix("asterism_report_log_outage_seconds "));
-    assert!(outage_s.unwrap().parse::<f64>().unwrap() > 0.0);
-    let backlog = read_backlog(&cluster);
-    assert_eq!(read_objects(&*store, "epochs/0/log").await, []);
-
-    set_reachable(true);
-    cluster.wait_for_cause("report_log_gap", false).await;
     cluster.wait_for_cause("report_log_failing", false).await;
-    let objects = read_objects(&*store, "epochs/0/log").await;
-    for file in backlog {
-        assert!(
-            objects
-                .iter()
-                .any(|(_, object)| contains_pattern(&file, object))
-        );
-    }
-    let count_files = async || read_backlog(&cluster).len();
-    wait_until_equal("the number of files in the backlog", count_files, 0).await;
+    assert_ne!(read_objects(&*store, "epochs/0/log").await, []);
 }
 
 #[tokio::test]

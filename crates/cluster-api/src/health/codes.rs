@@ -77,10 +77,12 @@ define_codes! {
     ReportLogForeign = "report_log_foreign", Critical Condition,
         "Give this cluster an empty directory or prefix in `[report_log]`. To continue the other \
          cluster instead, restore its cluster directory and run `asterism recover`.";
+    ReportLogFailing = "report_log_failing", Critical Condition,
+        "Repair the store, its credentials, the network or the node's `[report_log]`. The relays keep \
+         their uploads meanwhile. If the store is lost for good, run `asterism report-log set \
+         --replace-lost` with an empty one, restart each node in turn, and run `asterism recover`.";
     FactsNotLogged = "facts_not_logged", Critical Condition,
         "Repair the store of the report log. If the message names a damaged object, delete it.";
-    ReportLogFailing = "report_log_failing", Critical Condition,
-        "Repair the store, its credentials or the network. The relays keep their uploads meanwhile.";
     ReportLogUnreadable = "report_log_unreadable", Critical Condition,
         "Repair or restore the object in the store. If it is lost for good, give it up with \
          `asterism epoch force-close`, which marks the epoch, and keeps all other reports.";
@@ -202,8 +204,8 @@ define_codes! {
         "Give every node the same store with `asterism report-log set`, and restart each in turn. \
          The next epoch that is created is logged.";
     ReportLogGap = "report_log_gap", Info Condition,
-        "Clear `report_log_failing` and `report_log_missing`. If this cause stays, it ends with the \
-         epoch, whose counts are exact unless it has to be rebuilt.";
+        "Wait. The cause ends with the epoch, whose counts are exact unless it has to be rebuilt, or a \
+         majority of the nodes restarts together.";
     ArchivePending = "archive_pending", Info Condition,
         "Wait. The epochs do not expire meanwhile.";
     UpgradePending = "upgrade_pending", Info Condition,

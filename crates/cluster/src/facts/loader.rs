@@ -1,6 +1,6 @@
 //! Reads the last snapshot, and for a recovery the keys that it names.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use asterism_cluster_api::RecoveryKey;
@@ -25,14 +25,15 @@ pub(crate) struct LoggedFacts {
 /// Its owner sends each request to the store, and passes the response back.
 pub(crate) struct FactLoader {
     pub facts: LoggedFacts,
+    /// The numbers of the snapshots that the store has listed.
+    pub listed_sequences: BTreeSet<u64>,
     merged_sequence: u64,
     recovery_key: Option<RecoveryKey>,
     step: Step,
 }
 
 enum Step {
-    /// Has the highest number so far.
-    Listing(u64),
+    Listing,
     ReadingSnapshot,
     ReadingKey(Epoch),
 }
@@ -46,9 +47,10 @@ impl FactLoader {
     ) -> (Self, StoreRequest) {
         let loader = Self {
             facts: known,
+            listed_sequences: BTreeSet::new(),
             merged_sequence,
             recovery_key,
-            step: Step::Listing(0),
+            step: Step::Listing,
         };
         (loader, create_list_request(None))
     }
@@ -59,13 +61,13 @@ impl FactLoader {
         response: StoreResponse,
     ) -> Result<Option<StoreRequest>, String> {
         match (&self.step, response) {
-            (&Step::Listing(highest), StoreResponse::Entries(mut entries)) => {
+            (Step::Listing, StoreResponse::Entries(mut entries)) => {
                 let sequences = entries
                     .iter()
                     .filter_map(|entry| objects::parse_snapshot_key(&entry.key));
-                let sequence = sequences.fold(highest, u64::max);
+                self.listed_sequences.extend(sequences);
+                let sequence = self.listed_sequences.last().copied().unwrap_or(0);
                 if entries.len() == PAGE_SIZE {
-                    self.step = Step::Listing(sequence);
                     return Ok(Some(create_list_request(
                         entries.pop().map(|entry| entry.key),
                     )));

@@ -19,6 +19,7 @@ use super::cleaner::{Cleaner, Deletion};
 use super::lane::Lane;
 use super::loader::{FactLoader, LoggedFacts};
 use super::objects::{self, Snapshot};
+use super::owner_check::EMPTY_STORE_ERROR;
 use super::recipients::{OtherKeys, collect_other_keys, find_key_cause};
 use super::result_audit::ResultAudit;
 use super::result_uploader::ResultUploader;
@@ -53,13 +54,14 @@ pub(crate) struct FactLogger {
     /// `None` until the first load.
     logged: Option<LoggedFacts>,
     next_load_ms: u64,
+    /// The last snapshot at the last load, or 0.
+    loaded_sequence: u64,
     next_lengths_ms: u64,
     /// The last snapshot that this leader has created of a committed state. The next planned
     /// change confirms it, because every version of the metadata is sent to all nodes.
     own_sequence: u64,
     /// Why this history must neither merge nor write.
     halt: Option<Halt>,
-    is_outage_recorded: bool,
     /// True from a load that lacks a merged snapshot until the proposal that records it.
     has_store_loss: bool,
     /// True once this leader has proposed a replay, and once that is applied.
@@ -67,6 +69,8 @@ pub(crate) struct FactLogger {
     is_replay_requested: bool,
     /// The objects of the wrapped keys that no snapshot names yet.
     new_keys: BTreeSet<String>,
+    /// The epochs whose wrapped key a writer does not find, although a snapshot may name it.
+    missing_keys: BTreeSet<Epoch>,
     commands: VecDeque<(Caller, AdminCommand)>,
     /// The epochs whose result files a majority has, with their digests.
     due_closes: Vec<(Epoch, Vec<Option<Digest>>)>,
@@ -185,28 +189,15 @@ impl FactLogger {
             }
             _ => true,
         });
-        // An epoch is created once its key is logged, unless that would delay the rollover.
-        let unlogged_key = changes.iter().find_map(|change| match change {
-            Change::CreateEpoch(epoch, record)
-                if is_store_up && record.state != EpochState::Closed =>
-            {
-                let logged_key = self
-                    .get_snapshot()
-                    .and_then(|own| own.metadata.get_key(*epoch));
-                (logged_key != Some(&compute_fingerprint(&record.hash_key)))
-                    .then_some((*epoch, record.hash_key))
-            }
-            _ => None,
-        });
-        match unlogged_key {
-            None => {}
-            Some((epoch, _)) if metadata.reserved_keys.contains_key(&epoch) => changes.clear(),
-            Some((epoch, key)) => changes = vec![Change::ReserveKey(epoch, key)],
-        }
-        if !changes.is_empty() && self.own_sequence > metadata.facts.sequence {
-            changes.push(Change::Fact(FactChange::ConfirmSnapshot(self.own_sequence)));
+        if !changes.is_empty() {
+            changes.extend(self.plan_confirmation(metadata).map(Change::Fact));
         }
         changes
+    }
+
+    /// Has the leader write the keys of `epochs` again. Without its key, an epoch takes no reports.
+    pub fn set_missing_keys(&mut self, epochs: BTreeSet<Epoch>) {
+        self.missing_keys = epochs;
     }
 
     /// Answers `caller` once `command` is logged and committed.
@@ -238,6 +229,12 @@ impl FactLogger {
             };
             self.term == Some(replica.term()) && is_checked
         })
+    }
+
+    /// Returns the metadata of the last snapshot, if this node leads and the log is its history's.
+    pub fn get_logged_metadata(&self) -> Option<&Metadata> {
+        let snapshot = self.get_snapshot().filter(|_| self.halt.is_none())?;
+        Some(&snapshot.metadata)
     }
 
     pub fn find_cause(&self) -> Option<Cause> {
@@ -324,6 +321,13 @@ impl FactLogger {
         metadata.facts.sequence.max(self.own_sequence)
     }
 
+    /// Confirms this leader's last snapshot, unless the store has lost it.
+    fn plan_confirmation(&self, metadata: &Metadata) -> Option<FactChange> {
+        let logged_sequence = self.logged.as_ref()?.sequence;
+        (metadata.facts.sequence < self.own_sequence && self.own_sequence <= logged_sequence)
+            .then_some(FactChange::ConfirmSnapshot(self.own_sequence))
+    }
+
     fn get_snapshot(&self) -> Option<&Snapshot> {
         self.logged.as_ref()?.snapshot.as_deref()
     }
@@ -378,6 +382,12 @@ impl FactLogger {
         if metadata.facts.is_suspended && self.logged.is_some() {
             return Some(FactChange::SetSuspended(false));
         }
+        // From then on, an empty store is an error.
+        if !metadata.expects_snapshot()
+            && let Some(change) = self.plan_confirmation(metadata)
+        {
+            return Some(change);
+        }
         let is_logged = |&epoch: &Epoch| {
             let fingerprint = metadata.get_key(epoch).map(compute_fingerprint);
             (self.get_snapshot())
@@ -391,15 +401,7 @@ impl FactLogger {
                 .copied()
                 .filter(is_logged),
         );
-        if !epochs.is_empty() {
-            return Some(FactChange::ConfirmKeys(epochs));
-        }
-        // An old copy that has yet to read the log must not pass the versions of its lost history.
-        let is_due = is_failing
-            && !self.is_outage_recorded
-            && (self.get_snapshot()).is_some_and(|own| !metadata.is_covered_by(&own.metadata));
-        self.is_outage_recorded |= is_due;
-        is_due.then_some(FactChange::RecordOutage)
+        (!epochs.is_empty()).then_some(FactChange::ConfirmKeys(epochs))
     }
 
     fn reject_commands(&mut self, context: &mut Context) {
@@ -446,7 +448,9 @@ impl FactLogger {
         keys.find_map(|(recipient, (epoch, epoch_key))| {
             let snapshot = (self.get_snapshot()).filter(|own| own.has_recipient(Some(recipient)));
             let fingerprint = compute_fingerprint(epoch_key);
-            if snapshot.and_then(|own| own.metadata.get_key(epoch)) == Some(&fingerprint) {
+            if snapshot.and_then(|own| own.metadata.get_key(epoch)) == Some(&fingerprint)
+                && !self.missing_keys.contains(&epoch)
+            {
                 return None;
             }
             let key = Some(objects::format_wrapped_key(epoch, &fingerprint, &recipient))
@@ -539,7 +543,25 @@ impl FactLogger {
                     self.operation = Some(Operation::Load(loader));
                     return Ok(Some(request));
                 }
-                if self.logged.as_ref().map(|known| known.sequence) != Some(loader.facts.sequence) {
+                let sequence = loader.facts.sequence;
+                // It may be a wrong directory or prefix, so only `recover` can accept it.
+                if sequence == 0
+                    && (replica.metadata.as_ref()).is_some_and(|own| own.expects_snapshot())
+                {
+                    self.logged = None;
+                    return Err(EMPTY_STORE_ERROR.into());
+                }
+                let first_sequence = (std::mem::replace(&mut self.loaded_sequence, sequence))
+                    .max((sequence + 1).saturating_sub(RETAINED_SNAPSHOT_COUNT / 2))
+                    .max(1);
+                // A snapshot that this leader has written since a loss must not hide that loss.
+                let is_known = self.logged.as_ref().map(|known| known.sequence) == Some(sequence);
+                let mut sequences = first_sequence..sequence;
+                if is_known && sequences.any(|other| !loader.listed_sequences.contains(&other)) {
+                    (self.has_store_loss, loader.facts.snapshot) = (true, None);
+                    self.logged_results.clear();
+                    self.new_keys.clear();
+                } else if !is_known {
                     let snapshot = loader.facts.snapshot.as_ref();
                     self.logged_results =
                         snapshot.map(|own| own.results.clone()).unwrap_or_default();
@@ -568,7 +590,6 @@ impl FactLogger {
                     _ = replica.propose_changes(caller, &changes);
                 }
                 self.new_keys.clear();
-                self.is_outage_recorded = false;
                 self.next_lengths_ms = context.now_ms() + LENGTH_INTERVAL_MS;
                 self.logged = Some(LoggedFacts {
                     sequence,

@@ -15,4 +15,5 @@ mod result_uploader;
 
 pub(crate) use loader::{FactLoader, LoggedFacts};
 pub(crate) use logger::FactLogger;
+pub(crate) use objects::{format_keys_prefix, is_wrapped_key_of};
 pub(crate) use owner_check::OwnerCheck;

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
 
-use crate::metadata::{Metadata, ResultId};
+use crate::metadata::{Metadata, ResultId, compute_fingerprint};
 use crate::stored::{decode_replicated, encode_replicated};
 
 pub(super) const SNAPSHOTS_PREFIX: &str = "facts";
@@ -46,7 +46,7 @@ pub(super) fn parse_snapshot_key(key: &str) -> Option<u64> {
     name.parse().ok()
 }
 
-pub(super) fn format_keys_prefix(epoch: Epoch) -> String {
+pub(crate) fn format_keys_prefix(epoch: Epoch) -> String {
     format!("{}/keys", format_epoch_prefix(epoch))
 }
 
@@ -58,6 +58,12 @@ pub(super) fn format_wrapped_key(
 ) -> String {
     let [fingerprint, recipient] = [fingerprint, &recipient.0].map(|id| hex::encode(&id[..8]));
     format!("{}/{fingerprint}-{recipient}", format_keys_prefix(epoch))
+}
+
+/// Returns whether the object `name` has `epoch_key`, wrapped to any recovery key.
+pub(crate) fn is_wrapped_key_of(name: &str, epoch: Epoch, epoch_key: &[u8; 32]) -> bool {
+    let fingerprint = hex::encode(&compute_fingerprint(epoch_key)[..8]);
+    name.starts_with(&format!("{}/{fingerprint}-", format_keys_prefix(epoch)))
 }
 
 pub(super) fn format_results_prefix(epoch: Epoch) -> String {

@@ -1,12 +1,11 @@
-//! The files of the report log's backlog. Each has one encrypted object.
+//! The files of the backlog that release 0.4.0 has left. Each has one encrypted object of the report log.
 
 use std::collections::BTreeSet;
 use std::path::Path;
-use std::sync::Arc;
 
 use asterism_protocol::Epoch;
-use asterism_report_log::{ObjectId, UnsealedObject};
-use asterism_storage::{Disk, Result, StorageError, read_atomic, write_atomic};
+use asterism_report_log::ObjectId;
+use asterism_storage::{Disk, Result, StorageError, read_atomic};
 use bytes::Bytes;
 
 use crate::inventory::{list_children, remove_directory};
@@ -18,15 +17,12 @@ use crate::stored::WithPath;
 const FILE_VERSION: u32 = 1;
 
 pub(crate) enum BacklogTask {
-    Save(Arc<UnsealedObject>),
     Read(ObjectId),
     Remove(ObjectId),
     RemoveEpoch(Epoch),
 }
 
 pub(crate) enum BacklogOutcome {
-    /// Has the size of the object.
-    Saved(ObjectId, Result<u64>),
     Read(ObjectId, Result<Bytes>),
     Removed,
     EpochRemoved(Epoch, Result<()>),
@@ -43,9 +39,6 @@ pub(crate) struct BacklogFiles {
 impl BacklogTask {
     pub fn execute_task(self, disk: &dyn Disk) -> BacklogOutcome {
         match self {
-            Self::Save(object) => {
-                BacklogOutcome::Saved(object.header.id, save_object(disk, &object))
-            }
             Self::Read(id) => {
                 let path = get_backlog_path(id);
                 let object = read_atomic(disk, &path, FILE_VERSION).and_then(|object| {
@@ -86,12 +79,4 @@ impl BacklogFiles {
         }
         Ok(files)
     }
-}
-
-fn save_object(disk: &dyn Disk, object: &UnsealedObject) -> Result<u64> {
-    let (id, content) = (object.header.id, object.seal());
-    let directory = get_backlog_directory(id.epoch);
-    disk.create_directory(&directory).with_path(&directory)?;
-    write_atomic(disk, &get_backlog_path(id), FILE_VERSION, &content)?;
-    Ok(content.len() as u64)
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use asterism_cluster_api::NodeId;
-use asterism_protocol::{Epoch, Gap};
+use asterism_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 
 use crate::history::Timelines;
@@ -27,7 +27,7 @@ pub(crate) struct RollbackPing {
     /// The epochs that the sender has served in a history that a recovery has given up.
     #[serde(default, with = "asterism_storage::since_v4")]
     pub abandoned_epochs: BTreeSet<Epoch>,
-    /// True if the sender's collector reaches a read quorum of the randomness replicas.
+    /// Only release 0.4.0 sets or reads it.
     #[serde(default, with = "asterism_storage::since_v5")]
     pub has_gap_quorum: bool,
 }
@@ -56,10 +56,9 @@ pub(crate) struct Evidence {
     /// The latest timelines of the logs in `log_tails`.
     #[serde(default, with = "asterism_storage::since_v5")]
     pub timelines: BTreeMap<RaftGroupId, Timelines>,
-    /// The gaps of the report log that the sender's collector has read from a quorum of the randomness
-    /// replicas, after the receiver's start.
+    /// Only release 0.4.0 sets or reads it.
     #[serde(default, with = "asterism_storage::since_v5")]
-    pub witnessed_gaps: Option<Vec<Gap>>,
+    pub witnessed_gaps: Option<Vec<crate::metadata::Gap>>,
 }
 
 /// A start after which a node voted although some witnesses had not answered.

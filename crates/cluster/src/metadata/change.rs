@@ -116,9 +116,12 @@ impl Metadata {
             }
             Change::CloseEpoch(epoch, digests) => {
                 self.request_log_deletion(epoch);
+                // Any collector may have the backlog of a gap.
+                let has_gap = self.supports_v6()
+                    && (self.epochs.get(&epoch)).is_some_and(|record| record.log.has_gap());
                 let members = self.members.values().map(|record| &record.member);
                 let nodes = members
-                    .filter(|member| member.is_storage)
+                    .filter(|member| member.is_storage || has_gap)
                     .map(|member| member.id)
                     .collect();
                 let record = self.get_epoch_mut(epoch)?;

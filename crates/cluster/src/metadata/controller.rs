@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use asterism_cluster_api::{EpochState, NodeId};
-use asterism_protocol::{Epoch, Schedule};
+use asterism_protocol::{Epoch, Schedule, ScheduleId};
 use asterism_shard::ShardId;
 use rand::{RngExt, rngs::StdRng};
 
@@ -31,6 +31,9 @@ pub(crate) fn plan_changes(
     rng: &mut StdRng,
 ) -> Vec<Change> {
     if let Some(change) = plan_upgrade(metadata, observations) {
+        return vec![change];
+    }
+    if let Some(change) = metadata.plan_gap_check_end() {
         return vec![change];
     }
     let mut changes = plan_lost_history(metadata, observations, rng);
@@ -98,12 +101,27 @@ fn plan_epochs(
         })
         .filter(|epoch| !metadata.epochs.contains_key(epoch))
         .collect();
-    let mut changes: Vec<_> = due_epochs
+    let (logged_epochs, waiting_epochs): (Vec<_>, Vec<_>) = (due_epochs.into_iter())
+        .partition(|&epoch| metadata.is_key_logged(epoch, observations.logged_metadata));
+    let mut changes: Vec<_> = logged_epochs
         .into_iter()
         .map(|epoch| Change::CreateEpoch(epoch, create_epoch(metadata, observations, epoch, rng)))
         .collect();
+    // An outage of the store reserves one set of keys, however many epochs it lasts.
+    let may_reserve_keys = metadata.facts.unlogged_keys.is_empty();
+    let unkeyed_epochs =
+        (waiting_epochs.iter()).filter(|&&epoch| may_reserve_keys && !metadata.has_hash_key(epoch));
+    changes.extend(unkeyed_epochs.map(|&epoch| Change::ReserveKey(epoch, rng.random())));
+    // An epoch can no longer be created once the confirmed time has reached it.
+    let max_time_ms =
+        (waiting_epochs.iter()).map(|&epoch| schedules.start_ms(epoch).saturating_sub(1));
+    let time = ClusterTime {
+        confirmed_ms: max_time_ms.fold(time.confirmed_ms, u64::min),
+        ..time
+    }
+    .raise_to(metadata.time_ms);
     let mut live_epochs = metadata.iterate_live_epochs();
-    if !changes.is_empty()
+    let is_time_due = !changes.is_empty()
         || (schedules.iter())
             .any(|schedule| schedule.epoch_at(time.confirmed_ms) >= metadata.next_epoch)
         || live_epochs.any(|(epoch, record)| {
@@ -112,14 +130,20 @@ fn plan_epochs(
                 || state < EpochState::Closing
                     && record.drain.is_none()
                     && metadata.is_past_close(epoch, time)
-        })
-    {
+        });
+    // The first time of a schedule decides its first epoch, so it waits for that epoch's key.
+    let awaits_first_key =
+        (waiting_epochs.iter()).any(|epoch| is_new_schedule(metadata, epoch.schedule_id()));
+    if is_time_due && !awaits_first_key {
         changes.push(Change::AdvanceTime(time));
     }
     changes.extend(metadata.plan_retirements(time.confirmed_ms));
     // With the next epoch's key, relays serve it even if the cluster is down from now on. The
     // report log has it even if its store is.
-    if changes.is_empty() && (!metadata.relays.is_empty() || metadata.facts.is_enabled) {
+    if changes.is_empty()
+        && may_reserve_keys
+        && (!metadata.relays.is_empty() || metadata.facts.is_enabled)
+    {
         let next_epochs = (schedules
             .iter()
             .map(|schedule| schedule.epoch_at(time.wall_ms).next()))
@@ -139,17 +163,25 @@ pub(super) fn iterate_due_epochs(
 ) -> impl Iterator<Item = Epoch> {
     let current = schedule.epoch_at(time_ms);
     let oldest = schedule.epoch_at(time_ms.saturating_sub(max_age_s.saturating_mul(1000)));
-    let is_new = match schedule.id.is_default() {
-        true => metadata.time_ms == 0,
-        false => !metadata.has_started_schedule(schedule.id),
+    let past_epoch_count = if is_new_schedule(metadata, schedule.id) {
+        0
+    } else {
+        MAX_PAST_EPOCH_COUNT
     };
-    let past_epoch_count = if is_new { 0 } else { MAX_PAST_EPOCH_COUNT };
     let first = (oldest.max(metadata.next_epoch.get(schedule.id)))
         .max(current.saturating_sub(past_epoch_count));
     let lead_ms = (schedule.get_min_length_ms() / 2).clamp(CREATION_LEAD_MS.0, CREATION_LEAD_MS.1);
     let reserved_keys = (metadata.reserved_keys).range(schedule.id.get_first_epoch()..current);
     (first.iterate_through(schedule.epoch_at(time_ms + lead_ms)))
         .chain(reserved_keys.map(|(&epoch, _)| epoch))
+}
+
+/// Returns whether the schedule `id` has yet to get its first epoch.
+fn is_new_schedule(metadata: &Metadata, id: ScheduleId) -> bool {
+    match id.is_default() {
+        true => metadata.time_ms == 0,
+        false => !metadata.has_started_schedule(id),
+    }
 }
 
 /// Returns a closed, incomplete record without results.

@@ -17,8 +17,8 @@ use super::metrics::MetricLookup;
 use super::{Change, EpochRecord, Loss, MemberRecord, Metadata, Observations};
 use crate::recovery::Generation;
 
-/// The version rises by this much when the cluster continues without the store. So a relay or a
-/// node that has seen a version this far above the last snapshot proves that the log is incomplete.
+/// The version rises by this much when a log gets a gap. So a relay or a node that has seen a version
+/// this far above the last snapshot proves that the log is incomplete.
 const OUTAGE_VERSION_STEP: u64 = 1 << 16;
 /// A snapshot is due after this many versions, so that ordinary changes never add up to that step.
 const MAX_UNLOGGED_VERSION_COUNT: u64 = 1 << 12;
@@ -43,6 +43,9 @@ pub(crate) struct FactsRecord {
     /// The epochs whose reserved key the log may lack. Relays do not get it yet, because they would
     /// confirm uploads that nobody can open after the loss of all nodes.
     pub unlogged_keys: BTreeSet<Epoch>,
+    /// The value of `sequence` when `recover` last accepted an empty store.
+    #[serde(default, with = "asterism_storage::since_v6")]
+    replaced_sequence: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -60,6 +63,7 @@ pub(crate) enum FactChange {
     ConfirmGeneration(u32),
     ConfirmCloseMarker(Epoch),
     ConfirmDeletion(Epoch),
+    /// Only release 0.4.0 proposes it.
     RecordOutage,
     /// The store lacks a snapshot that it had, so it was emptied or restored from an old copy.
     RecordStoreLoss,
@@ -95,6 +99,11 @@ impl Metadata {
         self.facts.generation
     }
 
+    /// Returns whether the store has had a snapshot. If it is empty now, it is lost or the wrong one.
+    pub fn expects_snapshot(&self) -> bool {
+        self.facts.sequence > self.facts.replaced_sequence
+    }
+
     /// Returns whether the writers of all earlier generations are fenced.
     pub fn is_generation_logged(&self) -> bool {
         self.facts.generation >= self.generation
@@ -114,6 +123,23 @@ impl Metadata {
     pub fn get_key(&self, epoch: Epoch) -> Option<&[u8; 32]> {
         let mut keys = self.iterate_keys();
         keys.find_map(|(other, key)| (other == epoch).then_some(key))
+    }
+
+    /// Returns whether `epoch` may be created, because the snapshot `logged` has its reserved key or
+    /// the cluster has no report log.
+    pub(super) fn is_key_logged(&self, epoch: Epoch, logged: Option<&Self>) -> bool {
+        let logged_fingerprint = logged.and_then(|logged| logged.get_key(epoch));
+        !self.facts.is_enabled
+            || (self.reserved_keys.get(&epoch))
+                .is_some_and(|key| Some(&compute_fingerprint(key)) == logged_fingerprint)
+    }
+
+    /// Returns whether `epoch` exists, or waits for the log to take a key. A node that starts during an
+    /// outage of the store must serve the reads of the earlier epochs.
+    pub fn has_epoch_or_awaits_log(&self, epoch: Epoch) -> bool {
+        let mut reserved_epochs = self.reserved_keys.range(..=epoch);
+        self.epochs.contains_key(&epoch)
+            || self.facts.is_enabled && !self.epochs.is_empty() && reserved_epochs.next().is_some()
     }
 
     /// Returns this state with a fingerprint in place of each key.
@@ -291,6 +317,12 @@ impl Metadata {
         }
     }
 
+    /// Continues the log in an empty store.
+    pub(super) fn replace_store(&mut self) {
+        self.facts.replaced_sequence = self.facts.sequence;
+        self.record_store_loss();
+    }
+
     /// The store may lack reports and markers, and may have the objects of closed epochs again.
     fn record_store_loss(&mut self) {
         self.facts.generation = 0;
@@ -306,7 +338,7 @@ impl Metadata {
         }
     }
 
-    /// Must accompany each change after which the cluster continues without the store.
+    /// Must accompany each change after which the log may lack an acknowledged report.
     pub(super) fn record_outage(&mut self) {
         // The version must never count into the next generation.
         if self.version - Generation::from_counter(self.version).get_first_counter() < 1 << 30 {

@@ -1,11 +1,26 @@
-//! The check for forgotten gaps of the report log, which follows each start of disks that may be old.
+//! What the entries of release 0.4.0 need in order to apply as they did in that release.
 //!
-//! Reads and the close wait until a read quorum of the randomness replicas has answered. Without one,
-//! the open epochs show as incomplete after a timeout. See `journal/forgotten-gaps.md`.
+//! It stored the gaps of the report log at the randomness replicas. After each start of disks that may
+//! be old, it checked those for a forgotten gap, and reads and the close waited for that. No gap opens
+//! without a record in the store now, so the leader ends a pending check at once, and none starts
+//! after the upgrade.
 
+use asterism_cluster_api::EpochState;
+use asterism_protocol::Epoch;
+use asterism_report_log::StreamId;
 use serde::{Deserialize, Serialize};
 
-use super::Metadata;
+use super::{Change, LogChange, Metadata, RebuildChange, StreamRecord};
+
+/// A gap as the randomness replicas kept it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Gap {
+    epoch: Epoch,
+    /// `None` for a permanent gap.
+    stream: Option<u64>,
+    /// A revision of the stream's record in which the gap was open.
+    revision: u64,
+}
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct GapCheck {
@@ -24,13 +39,53 @@ pub(crate) enum GapCheckState {
 }
 
 impl GapCheck {
-    pub fn get_pending_version(self) -> Option<u64> {
+    fn get_pending_version(self) -> Option<u64> {
         (self.state != GapCheckState::Passed).then_some(self.version)
     }
 }
 
 impl Metadata {
+    pub(super) fn plan_gap_check_end(&self) -> Option<Change> {
+        let update = GapCheck {
+            version: self.gap_check.get_pending_version()?,
+            state: GapCheckState::Passed,
+        };
+        Some(Change::Rebuild(RebuildChange::UpdateGapCheck(update)))
+    }
+
+    /// Opens `gap` again if this history has forgotten it.
+    pub(super) fn restore_gap(&mut self, gap: &Gap) {
+        let record = self.epochs.get_mut(&gap.epoch);
+        let Some(record) = record.filter(|record| record.state != EpochState::Closed) else {
+            return;
+        };
+        // Each later generation has started without the reports too.
+        let generation = 0;
+        let change = match gap.stream.map(StreamId) {
+            None if record.log.has_permanent_gap() => return,
+            None => LogChange::RecordPermanentGap { generation },
+            Some(stream) => {
+                let former = record.log.get_stream(stream);
+                if former.is_some_and(|former| former.revision >= gap.revision) {
+                    return;
+                }
+                let update = StreamRecord {
+                    revision: gap.revision,
+                    generation,
+                    object_count: former.map_or(0, |former| former.object_count),
+                    has_gap: true,
+                };
+                LogChange::UpdateStream(stream, update)
+            }
+        };
+        record.record_unverified();
+        self.apply_log_change(gap.epoch, change);
+    }
+
     pub(super) fn request_gap_check(&mut self) {
+        if self.supports_v6() {
+            return;
+        }
         self.gap_check = GapCheck {
             version: self.version,
             state: GapCheckState::Due,

@@ -43,8 +43,7 @@ pub(crate) struct LostHistory {
     /// The version of the last snapshot in the report log, unless the log is known to lack something.
     #[serde(default, with = "asterism_storage::since_v5")]
     logged_version: Option<u64>,
-    /// True if an epoch whose key the log lacks can have taken reports only during an outage of the store.
-    /// The randomness replicas then have its gap, and a relay that has served its key reports that.
+    /// True if an epoch whose key the log lacks has taken no report.
     /// False without a log, or if an earlier recovery without a complete one is unfinished.
     #[serde(default, with = "asterism_storage::since_v5")]
     are_losses_witnessed: bool,
@@ -142,7 +141,8 @@ pub(super) fn plan_lost_history(
             .map_or(0, |_| schedule.start_ms(last_epoch));
         metadata.list_missed_epochs(schedule, last_epoch, time.confirmed_ms.max(verified_ms))
     });
-    for epoch in missed_epochs {
+    // An epoch whose key a complete log lacks has had no report.
+    for epoch in missed_epochs.filter(|&epoch| !metadata.is_restored_from_log(epoch)) {
         let record = create_lost_epoch(metadata, observations, epoch, rng);
         changes.push(Change::CreateEpoch(epoch, record));
         changes.push(Change::History(HistoryChange::MarkLostClose(epoch)));

@@ -38,7 +38,7 @@ pub(crate) use causes::create_no_quorum_cause;
 pub(crate) use change::Change;
 pub(crate) use controller::plan_changes;
 pub(crate) use facts::{FactChange, MergeError, compute_fingerprint};
-pub(crate) use gap_check::{GapCheck, GapCheckState};
+pub(crate) use gap_check::{Gap, GapCheck, GapCheckState};
 pub(crate) use observation::{
     ClusterTime, GroupReport, HealthReport, NodeObservation, NodeReport, Observations,
 };

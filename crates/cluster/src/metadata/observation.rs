@@ -7,7 +7,7 @@ use asterism_protocol::{Epoch, ScheduleId};
 use asterism_storage::FormatVersion;
 use serde::{Deserialize, Serialize};
 
-use super::{RandomnessReport, RelayObservations, ResultId, ShardLoad, Tombstone};
+use super::{Metadata, RandomnessReport, RelayObservations, ResultId, ShardLoad, Tombstone};
 use crate::ids::{DiskId, RaftGroupId};
 
 /// A node's description of itself.
@@ -106,6 +106,8 @@ pub(crate) struct Observations<'a> {
     pub time: Option<ClusterTime>,
     /// The protocol version of each node that is up.
     pub versions: BTreeMap<NodeId, FormatVersion>,
+    /// The last snapshot in the report log, if the observer leads and has read it.
+    pub logged_metadata: Option<&'a Metadata>,
 }
 
 /// The latest times that a majority of the metadata group has reached.

@@ -6,14 +6,16 @@
 use std::collections::BTreeMap;
 
 use asterism_cluster_api::{EpochState, Unavailable};
-use asterism_protocol::{Epoch, Gap};
+use asterism_protocol::Epoch;
 use asterism_report_log::StreamId;
 use asterism_shard::{Position, ShardId, ShardQuery};
 use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
 
 use super::controller::create_epoch;
-use super::{Change, EpochRecord, GapCheck, GapCheckState, Metadata, Observations, ShardRecord};
+use super::{
+    Change, EpochRecord, Gap, GapCheck, GapCheckState, Metadata, Observations, ShardRecord,
+};
 use crate::history::Dependencies;
 use crate::ids::{GenerationId, RaftGroupId};
 use crate::message::GenerationIds;
@@ -87,6 +89,8 @@ pub(crate) struct ReplayProgress {
     pub has_scanned: bool,
     pub is_stalled: bool,
     pub is_finished: bool,
+    #[serde(default, with = "asterism_storage::since_v6")]
+    pub has_unopened_object: bool,
 }
 
 /// Any node may propose these from an earlier version, so each applies to any state.
@@ -108,9 +112,8 @@ pub(crate) enum RebuildChange {
     /// Disks that nothing has verified vote in the epoch, and its log has a gap. The shards probably have
     /// more than the log, so nothing is rebuilt. The epoch is marked until a replay ends without a gap.
     RecordUnverified(Epoch),
-    /// The randomness replicas have these gaps. Each that the metadata lacks makes its epoch unverified.
+    /// Only release 0.4.0 proposes this and the next one. See [`super::gap_check`].
     RestoreGaps(Vec<Gap>),
-    /// Like `RequestReplay`, and with a check for forgotten gaps, because the disks may be old.
     RequestChecks(Epoch),
     UpdateGapCheck(GapCheck),
 }
@@ -276,6 +279,8 @@ impl EpochRecord {
         rebuild.positions.merge(&progress.positions);
         // Only a rebuild or a suspected rollback needs the objects. Otherwise the shards have them.
         self.has_lost_reports |= progress.has_damage && rebuild.state != ReplayState::Idle;
+        // But nothing shows that for one that cannot be opened. A lost history may have had another key.
+        self.has_lost_reports |= progress.has_unopened_object;
         if id.replay_count != rebuild.replay_count {
             return;
         }

@@ -36,6 +36,9 @@ pub(crate) struct RecoveryChanges {
     /// Is marked, and its replays skip the objects that are unreadable.
     #[serde(default, with = "asterism_storage::since_v6")]
     pub unreadable_epoch: Option<Epoch>,
+    /// True if the report log continues in an empty store.
+    #[serde(default, with = "asterism_storage::since_v6")]
+    pub is_store_replaced: bool,
 }
 
 impl Metadata {
@@ -66,6 +69,9 @@ impl Metadata {
         }
         if let Some(epoch) = changes.unreadable_epoch {
             self.get_epoch_mut(epoch)?.give_up_unreadable_objects();
+        }
+        if changes.is_store_replaced {
+            self.replace_store();
         }
         for result in changes.lost_results {
             let record = self.get_epoch_mut(result.epoch)?;
@@ -302,6 +308,7 @@ mod tests {
         let changes = vec![Change::CreateEpoch(Epoch::new(0), record)];
         let metadata = metadata.apply_changes(changes).unwrap();
         let create_survey = |version| NodeSurvey {
+            is_store_empty: None,
             disk_id: DiskId::INITIAL,
             unix_ms: metadata.settings.schedule.close_ms(Epoch::new(0)),
             metadata: None,

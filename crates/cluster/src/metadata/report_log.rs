@@ -1,17 +1,17 @@
-//! What the metadata knows of an epoch's report log: how long each stream is, and whether a report
-//! may have been acknowledged without an object.
+//! What the metadata knows of an epoch's report log: how long each stream is, and whether it has a gap.
+//!
+//! A log has a *gap* if it may lack an acknowledged report. A store that loses its content causes a
+//! permanent one. The gaps of single streams are from release 0.4.0, which acknowledged reports during
+//! an outage of the store.
 
 use std::collections::BTreeMap;
 
 use asterism_cluster_api::EpochState;
-use asterism_protocol::{Epoch, Gap, GapsDocument, MAX_GAP_COUNT};
+use asterism_protocol::Epoch;
 use asterism_report_log::StreamId;
 use serde::{Deserialize, Serialize};
 
-use super::{EpochRecord, Metadata};
-
-/// A node repeats this many gaps of other nodes per epoch, for a replica that has missed them.
-const MAX_REPEATED_GAP_COUNT: usize = 16;
+use super::Metadata;
 
 /// It is empty once the epoch is closed.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,8 +28,8 @@ pub(crate) struct StreamRecord {
     pub generation: u32,
     /// The store has had at least this many objects of the stream.
     pub object_count: u64,
-    /// True while acknowledged objects may be only on the writer's disk. Only the process that has
-    /// set it clears it: a later one cannot prove that this disk is not an old copy.
+    /// True if a writer of release 0.4.0 has acknowledged objects that may be only on its disk. Only that
+    /// process clears it: a later one cannot prove that this disk is not an old copy.
     pub has_gap: bool,
 }
 
@@ -75,18 +75,6 @@ impl LogRecord {
         (self.streams.iter()).map(|(&stream, record)| (stream, record.object_count))
     }
 
-    /// Iterates over the open gaps, as the randomness replicas keep them.
-    pub fn iterate_gaps(&self, epoch: Epoch) -> impl Iterator<Item = Gap> {
-        let streams = self.streams.iter().filter(|(_, record)| record.has_gap);
-        (self.permanent_gap.map(|_| (None, 0)).into_iter())
-            .chain(streams.map(|(stream, record)| (Some(stream.0), record.revision)))
-            .map(move |(stream, revision)| Gap {
-                epoch,
-                stream,
-                revision,
-            })
-    }
-
     pub fn has_permanent_gap(&self) -> bool {
         self.permanent_gap.is_some()
     }
@@ -128,59 +116,7 @@ impl LogRecord {
     }
 }
 
-impl EpochRecord {
-    /// Returns whether this record is from before `gap` opened. A closed epoch keeps no gaps.
-    pub fn lacks_gap(&self, gap: &Gap) -> bool {
-        self.state != EpochState::Closed
-            && gap.stream.map_or(!self.log.has_permanent_gap(), |stream| {
-                (self.log.get_stream(StreamId(stream)))
-                    .is_none_or(|own| own.revision < gap.revision)
-            })
-    }
-}
-
 impl Metadata {
-    /// Lists open gaps for the randomness replicas, including each one for which `is_own_gap` holds.
-    pub fn create_gaps_document(&self, is_own_gap: impl Fn(&Gap) -> bool) -> GapsDocument {
-        let (mut gaps, mut other_gaps) = (Vec::new(), Vec::new());
-        for (epoch, record) in self.iterate_live_epochs() {
-            let (own, others): (Vec<_>, _) = record.log.iterate_gaps(epoch).partition(&is_own_gap);
-            gaps.extend(own);
-            other_gaps.extend(others.into_iter().take(MAX_REPEATED_GAP_COUNT));
-        }
-        gaps.append(&mut other_gaps);
-        gaps.truncate(MAX_GAP_COUNT);
-        GapsDocument {
-            log_id: self.facts.cluster_id,
-            gaps,
-        }
-    }
-
-    /// Opens `gap` again if this history has forgotten it, and so perhaps its reports. A later record
-    /// from the stream's writer or from a snapshot can still close it.
-    pub(super) fn restore_gap(&mut self, gap: &Gap) {
-        let record = self.epochs.get_mut(&gap.epoch);
-        let Some(record) = record.filter(|record| record.lacks_gap(gap)) else {
-            return;
-        };
-        record.record_unverified();
-        // Each later generation has started without the reports too.
-        let generation = 0;
-        let change = match gap.stream.map(StreamId) {
-            None => LogChange::RecordPermanentGap { generation },
-            Some(stream) => LogChange::UpdateStream(
-                stream,
-                StreamRecord {
-                    revision: gap.revision,
-                    generation,
-                    object_count: (record.log.get_stream(stream)).map_or(0, |own| own.object_count),
-                    has_gap: true,
-                },
-            ),
-        };
-        self.apply_log_change(gap.epoch, change);
-    }
-
     pub fn is_closed(&self, epoch: Epoch) -> bool {
         (self.epochs.get(&epoch)).map_or(epoch < self.next_epoch, |record| {
             record.state == EpochState::Closed

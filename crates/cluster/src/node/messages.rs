@@ -301,8 +301,16 @@ impl Node {
                     return Ok(Some(Response::Rejected(reason)));
                 }
                 let replica = self.replicas.wake_replica(RaftGroupId::Metadata)?;
-                let metadata = (replica.metadata.as_ref()).filter(|_| self.context.has_report_log);
+                let metadata = replica.metadata.as_ref();
                 if metadata.is_some_and(|metadata| metadata.is_logged_first(&command)) {
+                    if !self.context.has_report_log && replica.is_leader() {
+                        let reason = format!(
+                            "a new metric needs the report log, and the configuration of node {}, which \
+                             leads the metadata group, has no [report_log]",
+                            self.context.node_id
+                        );
+                        return Ok(Some(Response::Rejected(reason)));
+                    }
                     self.facts.queue_command(caller, command)?;
                 } else {
                     replica.propose_changes(Some(caller), &[Change::Admin(command)])?;

@@ -263,15 +263,6 @@ impl Node {
                     self.publish_view();
                 }
             }
-            Event::CreateGapRequest(reply) => {
-                let is_own_gap = |gap: &_| self.log_writer.is_own_gap(gap);
-                let scope = borrow_rollback_scope!(self);
-                reply(RollbackDetector::create_gap_request(scope, is_own_gap));
-            }
-            Event::ReportGapAnswers(answers) => {
-                self.log_writer.record_stored_gaps(&answers);
-                (self.rollback).record_gap_answers(borrow_rollback_scope!(self), answers);
-            }
             Event::TakeReplayBatch(reply) => self.replayer.queue_reply(reply, now.monotonic_ms),
             Event::FinishReplayBatch(id, output) => {
                 (self.replayer).finish_batch(context, borrow_rebuild_inputs!(self), id, output);
@@ -389,6 +380,7 @@ impl Node {
     fn tick_control(&mut self) {
         let now_ms = self.context.now_ms();
         self.observe_metadata_version(0);
+        (self.facts).set_missing_keys(self.log_writer.list_missing_keys(&self.peers, now_ms));
         (self.facts).poll_steps(
             &mut self.context,
             &self.sync,

@@ -1,6 +1,6 @@
 //! Routes each response of the report log's store to the component that has requested it.
 
-use asterism_report_log::{StoreError, StoreResponse};
+use asterism_report_log::StoreResponse;
 
 use super::Node;
 use crate::facts::objects::Snapshot;
@@ -22,9 +22,12 @@ impl Node {
 
     pub(super) fn tick_store_calls(&mut self) {
         let context = &mut self.context;
+        let metadata = self.sync.metadata().or(self.state.metadata_copy.metadata());
+        (context.store_calls.owner_check)
+            .expect_snapshot(metadata.is_some_and(|metadata| metadata.expects_snapshot()));
         // The check of the owner needs the ID of the cluster.
         if context.has_report_log
-            && (self.sync.metadata().is_some() || self.state.metadata_copy.metadata().is_some())
+            && metadata.is_some()
             && let Some(request) = (context.store_calls.access).poll_probe(context.now.monotonic_ms)
         {
             context.call_store(request, StoreContinuation::Probe);
@@ -82,7 +85,7 @@ impl Node {
                 (self.replayer).handle_store_response(&mut self.context, inputs, call, response)
             }
             StoreContinuation::Log(call) => {
-                (self.log_writer).handle_store_result(&mut self.context, call, Ok(response))
+                (self.log_writer).handle_store_response(&mut self.context, call, response)
             }
         }
     }
@@ -97,10 +100,6 @@ impl Node {
             StoreContinuation::Recovery { run_id } => self.continue_recovery(run_id, Err(error)),
             StoreContinuation::Download { download_id } => {
                 self.continue_download(download_id, None);
-            }
-            StoreContinuation::Log(call) => {
-                let result = Err(StoreError(error));
-                (self.log_writer).handle_store_result(&mut self.context, call, result)
             }
             _ => unreachable!("the call is repeated until it succeeds"),
         }

@@ -154,6 +154,7 @@ impl Coordinator {
             Response::Replayed(report) => {
                 plan.positions.merge(&report.positions);
                 plan.has_damage |= report.has_damage;
+                plan.has_unopened_object |= report.has_unopened_object;
                 plan.finish_range(&range);
                 run.last_success_ms = now_ms;
                 if !report.unreadable_objects.is_empty() {
@@ -369,6 +370,8 @@ impl Run {
             is_stalled: self.last_failure_ms
                 >= self.last_success_ms.min(store_success_ms) + STALL_TIMEOUT_MS,
             is_finished,
+            has_unopened_object: metadata.supports_v6()
+                && plan.is_some_and(|plan| plan.has_unopened_object),
         };
         if metadata.is_changed_by(&progress) {
             context.commit_rebuild_change(RebuildChange::RecordProgress(Box::new(progress)));

@@ -59,6 +59,9 @@ pub(crate) struct ReplayReport {
     /// The sequences that are not replayed, because this node cannot read them, each with its error.
     #[serde(default, with = "asterism_storage::since_v6")]
     unreadable_objects: BTreeMap<u64, String>,
+    /// True if an object exists, but cannot be decoded or decrypted.
+    #[serde(default, with = "asterism_storage::since_v6")]
+    has_unopened_object: bool,
 }
 
 /// Asks the leader of a shard to commit an intake or secrets from the log.
@@ -107,7 +110,7 @@ impl RebuildInputs<'_> {
     fn has_pending_uploads(&self, epoch: Epoch, now_ms: u64) -> bool {
         let nodes = (self.peers.iterate_nodes()).filter(|&id| self.peers.can_reach(id, now_ms));
         let mut pings = nodes.filter_map(|id| self.peers.get_ping(id, now_ms));
-        (self.log_writer.list_unlogged_epochs(self.sync)).contains(&epoch)
+        (self.log_writer.list_unlogged_epochs()).contains(&epoch)
             || pings.any(|(ping, _)| {
                 (ping.report.as_ref()).is_some_and(|report| report.unlogged_epochs.contains(&epoch))
             })

@@ -23,6 +23,7 @@ pub(super) struct ReplayPlan {
     /// The commits of all objects that are neither pending nor assigned.
     pub positions: Dependencies,
     pub has_damage: bool,
+    pub has_unopened_object: bool,
 }
 
 impl ReplayPlan {
@@ -67,6 +68,7 @@ impl ReplayPlan {
             secret_streams,
             positions,
             has_damage,
+            has_unopened_object: false,
         }
     }
 

@@ -145,6 +145,7 @@ impl Worker {
         else {
             return self.fail_task(context, task_id);
         };
+        let does_exist = object.is_some();
         let header = (object.as_ref()).and_then(|object| decode_header(id, object).ok());
         let result = header.zip(object).and_then(|(header, object)| {
             if !has_secrets(&header) {
@@ -170,6 +171,7 @@ impl Worker {
                 "an object of the report log is missing or damaged"
             );
             task.report.has_damage = true;
+            task.report.has_unopened_object |= does_exist;
         }
     }
 
@@ -195,6 +197,7 @@ impl Worker {
             return self.fail_task(context, task_id);
         };
         task.report.has_damage |= output.has_damage;
+        task.report.has_unopened_object |= output.has_damage;
         let parts = split_intake(
             &output.intake,
             &identity,

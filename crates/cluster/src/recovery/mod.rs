@@ -91,6 +91,9 @@ pub(crate) struct NodeSurvey {
     /// The epochs whose replay waits for an unreadable object. Only the metadata leader has any.
     #[serde(default, with = "asterism_storage::since_v6")]
     pub unreadable_epochs: BTreeSet<Epoch>,
+    /// Whether the node's store has no snapshot. `None` if the node has not read it.
+    #[serde(default, with = "asterism_storage::since_v6")]
+    pub is_store_empty: Option<bool>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -97,6 +97,14 @@ pub(crate) enum RecoveryError {
         "{0}; restore the recovery-key.json that matches cluster.recovery_public_key to the cluster directory"
     )]
     KeyMissing(MergeError),
+    #[error(
+        "the store of the report log is empty only for {}; give every node the same [report_log], \
+         restart each in turn, and repeat the command after 10 s",
+        format_nodes(.0)
+    )]
+    StoresDiffer(BTreeSet<NodeId>),
+    #[error("the store of the report log is empty; upgrade every node, and repeat the command")]
+    UpgradePending,
     #[error("the report log shows that node {0} was removed; stop it, and repeat the command")]
     SurvivorRemoved(NodeId),
     #[error("the metadata group has lost its majority; run `asterism recover`")]
@@ -165,8 +173,35 @@ impl Surveys {
         check_lost_nodes(metadata, scope)?;
         match scope.forced_epoch {
             Some(epoch) => self.plan_forced_close(metadata, scope, epoch),
-            None => self.plan_shard_step(metadata, scope),
+            None => self.plan_store_step(metadata, scope),
         }
+    }
+
+    /// Accepts an empty store before the shards are judged, because its gap changes that judgement.
+    fn plan_store_step(&self, metadata: &Metadata, scope: &Scope) -> Result<Step, RecoveryError> {
+        let select_nodes = |is_empty| {
+            let surveys = (self.0.iter()).filter(|(_, node)| node.is_store_empty == is_empty);
+            BTreeSet::from_iter(surveys.map(|(&node, _)| node))
+        };
+        let empty_nodes = select_nodes(Some(true));
+        // A node's last look at the store may be older than the log's first snapshot.
+        if empty_nodes.is_empty()
+            || !metadata.expects_snapshot()
+            || scope.facts.sequence > 0
+            || scope.has_acted && empty_nodes.len() < self.0.len()
+        {
+            return self.plan_shard_step(metadata, scope);
+        }
+        if empty_nodes.len() < self.0.len() {
+            return Err(RecoveryError::StoresDiffer(empty_nodes));
+        }
+        if !metadata.supports_v6() {
+            return Err(RecoveryError::UpgradePending);
+        }
+        Ok(Step::Commit(RecoveryChanges {
+            is_store_replaced: true,
+            ..RecoveryChanges::default()
+        }))
     }
 
     fn plan_empty_replica(&self, scope: &Scope, logged: &Snapshot) -> Result<Step, RecoveryError> {

@@ -13,16 +13,35 @@ use crate::metadata::EpochRecord;
 pub(super) struct PendingIntake {
     pub submission: Submission,
     pub start_ms: u64,
-    pub reply: Reply<IntakeOutcome>,
+    /// `None` once the caller has its answer.
+    reply: Option<Reply<IntakeOutcome>>,
 }
 
 impl PendingIntake {
+    pub fn new(submission: Submission, reply: Reply<IntakeOutcome>, start_ms: u64) -> Self {
+        Self {
+            submission,
+            start_ms,
+            reply: Some(reply),
+        }
+    }
+
+    pub fn has_caller(&self) -> bool {
+        self.reply.is_some()
+    }
+
+    /// Only the first call has an effect.
+    pub fn answer_caller(&mut self, outcome: IntakeOutcome) {
+        if let Some(reply) = self.reply.take() {
+            reply(outcome);
+        }
+    }
+
     pub fn get_deadline_ms(&self) -> u64 {
         self.start_ms + self.submission.timeout.as_millis() as u64
     }
 
-    /// After half of its time, an intake stops waiting for the store. The rest is for the gap record
-    /// and the commit.
+    /// Returns whether less than half of the timeout is left for the commit.
     pub fn is_overdue(&self, now_ms: u64) -> bool {
         now_ms >= self.start_ms.midpoint(self.get_deadline_ms())
     }
@@ -32,15 +51,14 @@ impl PendingIntake {
         self.submission.timeout > REQUEST_TIMEOUT
     }
 
-    pub fn into_parts(self) -> (Intake, Reply<IntakeOutcome>) {
-        let intake = Intake {
-            deadline_ms: self.get_deadline_ms(),
+    pub fn create_intake(&self, deadline_ms: u64) -> Intake {
+        Intake {
+            deadline_ms,
             epoch: self.submission.epoch,
             generation: self.submission.generation,
             metric_count: self.submission.metric_count,
-            payload: self.submission.intake,
-        };
-        (intake, self.reply)
+            payload: self.submission.intake.clone(),
+        }
     }
 }
 

@@ -13,57 +13,103 @@ use crate::ingest::{Intake, IntakeResult};
 
 /// The outcome of an intake that is not committed, although a replay of the log may count it.
 pub(super) const UNKNOWN_OUTCOME: IntakeOutcome = IntakeOutcome::Unavailable(Unavailable::Timeout);
+/// The time for the commit of an intake whose own timeout a slow store has used up. If that fails
+/// too, the next replay counts the reports.
+const LATE_COMMIT_TIMEOUT_MS: u64 = 10_000;
 
 /// The intakes that may be committed now.
-#[derive(Default)]
-pub(super) struct ReleasedIntakes(pub Vec<(Intake, Reply<IntakeResult>)>);
+#[derive(Clone, Default)]
+pub(super) struct ReleasedIntakes(Rc<RefCell<Vec<ReleasedIntake>>>);
+
+type ReleasedIntake = (Intake, Reply<IntakeResult>);
 
 /// The commits of one object's intakes.
 struct ObjectCommits {
-    /// The intakes without a position. One that has timed out before its release stays counted.
+    sequence: u64,
+    summary: Rc<RefCell<StreamSummary>>,
+    /// The intakes without a position. One that is never released stays counted.
     remaining_count: usize,
     positions: Vec<(ShardId, Position)>,
 }
 
 impl ReleasedIntakes {
-    /// Releases an intake that is in no object.
-    pub fn push_unlogged(&mut self, pending: PendingIntake) {
-        let (intake, reply) = pending.into_parts();
-        (self.0).push((intake, Box::new(|result| reply(result.outcome))));
+    pub fn is_empty(&self) -> bool {
+        self.0.borrow().is_empty()
+    }
+
+    pub fn take_intakes(&self) -> Vec<ReleasedIntake> {
+        self.0.take()
+    }
+
+    /// Releases an intake of an epoch without a log.
+    pub fn push_unlogged(&self, mut pending: PendingIntake) {
+        let intake = pending.create_intake(pending.get_deadline_ms());
+        self.push_intake(intake, move |result| pending.answer_caller(result.outcome));
     }
 
     /// Releases what is left of the `intake_count` intakes of the object at `sequence`. The object's
     /// positions enter `summary` once all of them are committed.
     pub fn push_object(
-        &mut self,
+        &self,
         intakes: Vec<PendingIntake>,
-        intake_count: usize,
-        sequence: u64,
+        (sequence, intake_count): (u64, usize),
         summary: &Rc<RefCell<StreamSummary>>,
+        now_ms: u64,
     ) {
         let commits = Rc::new(RefCell::new(ObjectCommits {
+            sequence,
+            summary: summary.clone(),
             remaining_count: intake_count,
             positions: Vec::new(),
         }));
-        for pending in intakes {
-            let (intake, reply) = pending.into_parts();
-            let (commits, summary) = (commits.clone(), summary.clone());
-            let finish_intake = move |result: IntakeResult| {
-                if result.outcome != IntakeOutcome::Accepted {
-                    return reply(UNKNOWN_OUTCOME);
+        for mut pending in intakes {
+            let (commits, released) = (commits.clone(), self.clone());
+            let late_intake = (pending.is_overdue(now_ms))
+                .then(|| pending.create_intake(now_ms + LATE_COMMIT_TIMEOUT_MS));
+            if !pending.has_caller() {
+                released.push_late_intake(late_intake, commits);
+                continue;
+            }
+            let intake = pending.create_intake(pending.get_deadline_ms());
+            self.push_intake(intake, move |result| {
+                if result.outcome == IntakeOutcome::Accepted {
+                    commits.borrow_mut().record_commit(result);
+                    pending.answer_caller(IntakeOutcome::Accepted);
+                } else {
+                    released.push_late_intake(late_intake, commits);
+                    pending.answer_caller(UNKNOWN_OUTCOME);
                 }
-                let (mut commits, mut summary) = (commits.borrow_mut(), summary.borrow_mut());
-                let mut generations = result.positions.iter().map(|(_, at)| at.generation);
-                if generations.len() > 0 && generations.all(|other| other == summary.generation) {
-                    commits.positions.extend(result.positions);
-                    commits.remaining_count -= 1;
-                    if commits.remaining_count == 0 {
-                        summary.record_commit(sequence, &commits.positions);
-                    }
-                }
-                reply(IntakeOutcome::Accepted);
-            };
-            self.0.push((intake, Box::new(finish_intake)));
+            });
+        }
+    }
+
+    fn push_late_intake(&self, intake: Option<Intake>, commits: Rc<RefCell<ObjectCommits>>) {
+        if let Some(intake) = intake {
+            self.push_intake(intake, move |result| {
+                commits.borrow_mut().record_commit(result)
+            });
+        }
+    }
+
+    fn push_intake(&self, intake: Intake, reply: impl FnOnce(IntakeResult) + 'static) {
+        self.0.borrow_mut().push((intake, Box::new(reply)));
+    }
+}
+
+impl ObjectCommits {
+    /// Does nothing unless `result` has the positions of a commit in the stream's generation.
+    fn record_commit(&mut self, result: IntakeResult) {
+        let mut summary = self.summary.borrow_mut();
+        let mut generations = result.positions.iter().map(|(_, at)| at.generation);
+        if result.outcome == IntakeOutcome::Accepted
+            && generations.len() > 0
+            && generations.all(|other| other == summary.generation)
+        {
+            self.positions.extend(result.positions);
+            self.remaining_count -= 1;
+            if self.remaining_count == 0 {
+                summary.record_commit(self.sequence, &self.positions);
+            }
         }
     }
 }

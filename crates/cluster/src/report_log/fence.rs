@@ -30,7 +30,7 @@ impl Marker {
     }
 }
 
-/// The markers that one stream's writer has seen. They hold during an outage of the store too.
+/// The markers that the writer of an epoch has seen.
 #[derive(Default)]
 pub(super) struct Fence {
     is_closed: bool,

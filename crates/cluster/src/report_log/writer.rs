@@ -1,18 +1,17 @@
-//! Assigns each intake to a stream, and connects the streams to the store, the disk and the metadata.
+//! Assigns each intake to the writer of its epoch, and connects those to the store and the metadata.
 
 use std::collections::BTreeSet;
 
-use asterism_cluster_api::{Cause, CauseCode, GapAnswers, IntakeOutcome, Submission, Unavailable};
-use asterism_protocol::{Epoch, Gap};
-use asterism_report_log::{ObjectId, StoreResponse, StreamId};
-use rand::RngExt;
+use asterism_cluster_api::{Cause, CauseCode, IntakeOutcome, Submission, Unavailable};
+use asterism_protocol::Epoch;
+use asterism_report_log::{ObjectId, StoreResponse};
 
 use super::admission::{PendingIntake, check_epoch};
-use super::backlog::{Backlog, BacklogEvent};
+use super::backlog::Backlog;
 use super::commits::ReleasedIntakes;
-use super::selection::{BUSY_STREAM_DIVISOR, select_stream};
+use super::epoch_writer::EpochWriter;
 use super::store_client::{LogCall, StoreClient};
-use super::stream::{Stream, StreamScope};
+use super::stream::StreamScope;
 use super::stream_record::COUNT_INTERVAL_MS;
 use crate::calls::Continuation;
 use crate::context::Context;
@@ -22,21 +21,16 @@ use crate::job::{BacklogFiles, BacklogOutcome};
 use crate::message::{Request, Response};
 use crate::metadata::Metadata;
 use crate::metadata_sync::MetadataSync;
-use crate::store_calls::StoreResult;
-
-/// A shorter outage raises no cause.
-const ALERT_DELAY_MS: u64 = 10_000;
+use crate::peers::PeerTable;
 
 pub(crate) struct LogWriter {
-    /// The streams of this process, until their epochs are closed.
-    streams: Vec<Stream>,
+    /// The writers of this process, until their epochs are closed.
+    writers: Vec<EpochWriter>,
     store: StoreClient,
     backlog: Backlog,
     released: ReleasedIntakes,
     /// True from a request to the metadata group until this node has read its effect.
     is_committing: bool,
-    /// Since when objects have waited for the store without a break.
-    behind_since_ms: Option<u64>,
     /// The streams' lengths wait for this time after the disks were full. A drain then has little
     /// space, and each change of the metadata uses some.
     min_count_ms: u64,
@@ -45,9 +39,9 @@ pub(crate) struct LogWriter {
 /// The measurements of a node's writer of the report log.
 #[derive(Clone, Debug, Default)]
 pub struct LogGauges {
-    /// For how long the store has failed, or objects have waited for it.
+    /// For how long this node's requests to the store have failed.
     pub outage_ms: u64,
-    /// The disk space of the objects that wait for the store.
+    /// The size of the objects that release 0.4.0 has left on the disk, and that wait for their upload.
     pub backlog_bytes: u64,
     /// The bytes of reports that the store has taken.
     pub written_bytes: u64,
@@ -58,12 +52,11 @@ pub struct LogGauges {
 impl LogWriter {
     pub fn new(backlog: BacklogFiles) -> Self {
         Self {
-            streams: Vec::new(),
+            writers: Vec::new(),
             store: StoreClient::default(),
             backlog: Backlog::new(backlog),
             released: ReleasedIntakes::default(),
             is_committing: false,
-            behind_since_ms: None,
             min_count_ms: 0,
         }
     }
@@ -81,34 +74,23 @@ impl LogWriter {
             Ok(record) => record,
             Err(outcome) => return reply(outcome),
         };
-        let pending = PendingIntake {
-            submission,
-            start_ms: context.now_ms(),
-            reply,
-        };
+        let mut pending = PendingIntake::new(submission, reply, context.now_ms());
         if !record.has_log {
             return self.released.push_unlogged(pending);
         }
-        let loads = (self.streams.iter().enumerate())
-            .filter(|(_, stream)| stream.can_take_intakes(epoch, generation, &record.hash_key))
-            .map(|(index, stream)| (index, self.count_waiting_bytes(stream)));
-        let busy_bytes = context.tuning.backlog_limit_bytes / BUSY_STREAM_DIVISOR;
-        let index = select_stream(loads, busy_bytes).unwrap_or_else(|| {
-            let id = StreamId(context.rng.random());
-            (self.streams).push(Stream::new(epoch, id, generation, record.hash_key));
-            self.streams.len() - 1
+        if !context.has_report_log {
+            return pending.answer_caller(IntakeOutcome::Unavailable(Unavailable::ReportLog));
+        }
+        let index = (self.writers.iter())
+            .position(|writer| writer.can_take_intakes(epoch, generation, &record.hash_key));
+        let index = index.unwrap_or_else(|| {
+            (self.writers).push(EpochWriter::new(epoch, generation, record.hash_key));
+            self.writers.len() - 1
         });
-        self.streams[index].queue.push_back(pending);
+        self.writers[index].push_intake(pending);
     }
 
-    /// Returns the size of the reports that wait behind the running write of `stream`.
-    fn count_waiting_bytes(&self, stream: &Stream) -> u64 {
-        let queue = stream.queue.iter();
-        let sizes = queue.map(|pending| pending.submission.get_reports_bytes() as u64);
-        sizes.sum::<u64>() + self.backlog.get_stream_bytes(stream.epoch, stream.id)
-    }
-
-    /// Advances the streams, and passes the intakes that may be committed to `router`.
+    /// Advances the writes, and passes the intakes that may be committed to `router`.
     pub fn poll_writer(
         &mut self,
         context: &mut Context,
@@ -125,30 +107,25 @@ impl LogWriter {
                 inputs,
                 metadata,
                 store: &mut self.store,
-                backlog: &mut self.backlog,
-                released: &mut self.released,
+                released: &self.released,
                 min_count_ms: self.min_count_ms,
             };
-            (self.streams.iter_mut()).for_each(|stream| stream.poll_stream(&mut scope));
-            (self.streams)
-                .retain(|stream| stream.has_intakes() || !metadata.is_closed(stream.epoch));
-            self.backlog
-                .poll_backlog(context, &mut self.store, metadata);
+            (self.writers.iter_mut()).for_each(|writer| writer.poll_writes(&mut scope));
+            (self.writers)
+                .retain(|writer| writer.has_callers() || !metadata.is_closed(writer.epoch));
+            self.backlog.poll_backlog(context, metadata);
             self.commit_changes(context, metadata);
         } else {
             let refusal = Some(IntakeOutcome::Unavailable(Unavailable::NotReady));
-            (self.streams.iter_mut()).for_each(|stream| stream.refuse_intakes(refusal, now_ms));
+            (self.writers.iter_mut()).for_each(|writer| writer.refuse_intakes(refusal, now_ms));
         }
-        for (intake, reply) in self.released.0.drain(..) {
+        for (intake, reply) in self.released.take_intakes() {
             router.submit_intake(context, inputs, intake, reply);
         }
     }
 
     pub fn handle_tick(&mut self, context: &mut Context, metadata: &Metadata) {
         self.store.handle_tick(context, metadata);
-        let is_behind =
-            self.backlog.size_bytes() > 0 || self.streams.iter().any(Stream::is_stalled);
-        self.behind_since_ms = is_behind.then(|| self.behind_since_ms.unwrap_or(context.now_ms()));
     }
 
     fn commit_changes(&mut self, context: &mut Context, metadata: &Metadata) {
@@ -156,13 +133,9 @@ impl LogWriter {
             return;
         }
         let mut changes = Vec::new();
-        for stream in &self.streams {
-            if let Some(record) = metadata.epochs.get(&stream.epoch) {
-                changes.extend(
-                    stream
-                        .list_changes(&record.log)
-                        .map(|change| (stream.epoch, change)),
-                );
+        for writer in &self.writers {
+            if let Some(record) = metadata.epochs.get(&writer.epoch) {
+                changes.extend((writer.list_changes(&record.log)).map(|own| (writer.epoch, own)));
             }
         }
         if !changes.is_empty() {
@@ -179,46 +152,31 @@ impl LogWriter {
         }
     }
 
-    pub fn handle_store_result(
+    pub fn handle_store_response(
         &mut self,
         context: &mut Context,
         call: LogCall,
-        result: StoreResult,
+        response: StoreResponse,
     ) {
-        self.store.record_result(call, &result, context.now_ms());
-        match call {
-            LogCall::Write(id, _) => {
-                self.update_stream(id, |stream| {
-                    stream.finish_store_write(id.sequence, result.is_ok())
-                });
-            }
-            LogCall::Check(id, marker) => {
-                let does_exist =
-                    (result.ok()).map(|response| response != StoreResponse::Object(None));
-                self.update_stream(id, |stream| {
-                    stream.finish_check(id.sequence, marker, does_exist)
-                });
-            }
-            LogCall::Upload(id, _) => {
-                self.backlog.finish_upload(context, id, result.is_ok());
-                if result.is_ok() {
-                    self.update_stream(id, |stream| stream.finish_upload(id.sequence, true));
-                }
-            }
-            LogCall::Probe | LogCall::Cleanup(..) => {}
+        self.store.record_response(call);
+        if let LogCall::Upload(id, _) = call {
+            return self.backlog.finish_upload(context, id);
         }
-    }
-
-    /// Returns whether an acknowledgement of this process can depend on `gap`.
-    pub fn is_own_gap(&self, gap: &Gap) -> bool {
-        self.streams.iter().any(|stream| stream.is_in_gap(gap))
-    }
-
-    /// See [`asterism_cluster_api::Cluster::report_gap_answers`].
-    pub fn record_stored_gaps(&mut self, answers: &GapAnswers) {
-        if answers.has_write_quorum() {
-            for gap in &answers.request.document.gaps {
-                (self.streams.iter_mut()).for_each(|stream| stream.record_stored_gap(gap));
+        let does_exist = response != StoreResponse::Object(None);
+        for writer in (self.writers.iter_mut()).filter(|own| own.epoch == call.get_epoch()) {
+            match (call, &response) {
+                (LogCall::FindKey(epoch, generation, key), StoreResponse::Entries(entries))
+                    if writer.can_take_intakes(epoch, generation, &key) =>
+                {
+                    writer.finish_key_search(entries)
+                }
+                // Only this process has the ID of the stream, so an existing object is its own.
+                (LogCall::Write(id, _), _) => writer.finish_store_write(id.stream),
+                (LogCall::CheckMarker(id, marker), _) => {
+                    writer.finish_marker_check(id.stream, marker, does_exist)
+                }
+                (LogCall::CheckKey(id), _) => writer.finish_key_check(id.stream, does_exist),
+                _ => {}
             }
         }
     }
@@ -229,55 +187,24 @@ impl LogWriter {
     }
 
     pub fn handle_backlog_outcome(&mut self, context: &mut Context, outcome: BacklogOutcome) {
-        let now_ms = context.now_ms();
-        match self
-            .backlog
-            .handle_outcome(context, &mut self.store, outcome)
-        {
-            Some(BacklogEvent::Saved { id, has_succeeded }) => {
-                self.update_stream(id, |stream| {
-                    stream.finish_save(id.sequence, has_succeeded, now_ms)
-                });
-            }
-            Some(BacklogEvent::Damaged(id)) => {
-                self.update_stream(id, |stream| stream.finish_upload(id.sequence, false));
-            }
-            None => {}
-        }
-    }
-
-    /// Does nothing for an object of an earlier process or a closed epoch.
-    fn update_stream(&mut self, id: ObjectId, update: impl FnOnce(&mut Stream)) {
-        let mut streams = self.streams.iter_mut();
-        if let Some(stream) =
-            streams.find(|stream| (stream.epoch, stream.id) == (id.epoch, id.stream))
-        {
-            update(stream);
-        }
+        (self.backlog).handle_outcome(context, &mut self.store, outcome);
     }
 }
 
 /// What the status shows.
 impl LogWriter {
     pub fn has_intakes(&self) -> bool {
-        !self.released.0.is_empty() || self.streams.iter().any(Stream::has_intakes)
+        !self.released.is_empty() || self.writers.iter().any(EpochWriter::has_callers)
     }
 
     /// Returns why the collector must refuse new reports, if it must.
     pub fn get_backpressure(&self, now_ms: u64) -> Option<Unavailable> {
-        (self.streams.iter()).find_map(|stream| stream.get_backpressure(now_ms))
+        (self.writers.iter()).find_map(|writer| writer.get_backpressure(now_ms))
     }
 
-    /// Lists the epochs of which this node has yet to upload an object, or to close a gap.
-    pub fn list_unlogged_epochs(&self, sync: &MetadataSync) -> BTreeSet<Epoch> {
-        let streams = self.streams.iter().filter(|stream| {
-            let record = (sync.metadata()).and_then(|metadata| metadata.epochs.get(&stream.epoch));
-            record.is_some_and(|record| stream.has_closable_gap(&record.log))
-        });
-        (self.backlog.epochs().iter().copied())
-            .filter(|&epoch| self.backlog.has_objects(epoch))
-            .chain(streams.map(|stream| stream.epoch))
-            .collect()
+    /// Lists the epochs of which this node has yet to upload an object of its backlog.
+    pub fn list_unlogged_epochs(&self) -> BTreeSet<Epoch> {
+        self.backlog.iterate_unlogged_epochs().collect()
     }
 
     /// Iterates over the unlogged epochs, and over the closed ones of which this node has a backlog or
@@ -293,52 +220,67 @@ impl LogWriter {
         (self.backlog.epochs().iter().copied())
             .chain(self.store.iterate_epochs())
             .filter(is_closed)
-            .chain(self.list_unlogged_epochs(sync))
+            .chain(self.backlog.iterate_unlogged_epochs())
     }
 
-    pub fn collect_gauges(&self, now_ms: u64) -> LogGauges {
-        let start_ms = self
-            .store
-            .failing_since_ms
-            .into_iter()
-            .chain(self.behind_since_ms)
-            .min();
+    pub fn collect_gauges(&self, context: &Context) -> LogGauges {
+        let failure = context.store_calls.access.get_failure();
         LogGauges {
-            outage_ms: start_ms.map_or(0, |start_ms| now_ms - start_ms),
+            outage_ms: failure.map_or(0, |failure| context.now_ms() - failure.since_ms),
             backlog_bytes: self.backlog.size_bytes(),
             written_bytes: self.store.written_bytes,
-            error_count: self.store.error_count,
+            error_count: context.store_calls.error_count,
         }
     }
 
     pub fn list_causes(&self, context: &Context, metadata: &Metadata) -> Vec<Cause> {
-        let mut causes = Vec::new();
-        if !context.has_report_log && metadata.supports_v5() {
+        let own_cause = self.find_own_cause(context, metadata);
+        let gaps = (metadata.iterate_live_epochs()).filter(|(_, record)| record.log.has_gap());
+        let gap_causes = gaps.map(|(epoch, _)| {
+            let message = "The report log may lack acknowledged reports";
+            Cause::new(CauseCode::ReportLogGap, message).with_epochs([epoch])
+        });
+        (own_cause.map(|cause| cause.with_nodes([context.node_id])))
+            .into_iter()
+            .chain(gap_causes)
+            .collect()
+    }
+
+    fn find_own_cause(&self, context: &Context, metadata: &Metadata) -> Option<Cause> {
+        let keyless_epochs = Vec::from_iter(self.iterate_keyless_epochs());
+        Some(if !context.has_report_log && metadata.facts.is_enabled {
+            let message = "A node refuses the reports of logged epochs, because its configuration \
+                           has no [report_log]";
+            Cause::new(CauseCode::ReportLogFailing, message)
+        } else if !context.has_report_log && metadata.supports_v5() {
             let message = "A node has no report log, so the loss of a majority of the nodes would \
                            lose acknowledged reports";
-            causes.push(
-                Cause::new(CauseCode::ReportLogMissing, message).with_nodes([context.node_id]),
-            );
+            Cause::new(CauseCode::ReportLogMissing, message)
         } else if context.store_calls.owner_check.is_foreign() && metadata.facts.is_enabled {
             let message =
                 "A node refuses reports, because its report log belongs to another cluster";
-            causes.push(
-                Cause::new(CauseCode::ReportLogForeign, message).with_nodes([context.node_id]),
-            );
-        } else if self.collect_gauges(context.now_ms()).outage_ms >= ALERT_DELAY_MS {
-            let message = "The store of the report log fails or is too slow, so new reports are \
-                           only on the nodes until the log has caught up";
-            causes.push(
-                Cause::new(CauseCode::ReportLogFailing, message).with_nodes([context.node_id]),
-            );
-        }
-        for (epoch, _) in metadata
-            .iterate_live_epochs()
-            .filter(|(_, record)| record.log.has_gap())
-        {
-            let message = "The report log may lack acknowledged reports";
-            causes.push(Cause::new(CauseCode::ReportLogGap, message).with_epochs([epoch]));
-        }
-        causes
+            Cause::new(CauseCode::ReportLogForeign, message)
+        } else if !keyless_epochs.is_empty() {
+            let message = "A node refuses reports, because its store lacks the key of their epoch";
+            Cause::new(CauseCode::ReportLogFailing, message).with_epochs(keyless_epochs)
+        } else {
+            return None;
+        })
+    }
+
+    fn iterate_keyless_epochs(&self) -> impl Iterator<Item = Epoch> {
+        let writers = self.writers.iter().filter(|writer| writer.is_key_missing());
+        writers.map(|writer| writer.epoch)
+    }
+
+    /// Lists the epochs whose key this node or a peer does not find in the store.
+    pub fn list_missing_keys(&self, peers: &PeerTable, now_ms: u64) -> BTreeSet<Epoch> {
+        let pings = (peers.iterate_nodes()).filter_map(|node| peers.get_ping(node, now_ms));
+        let reports = pings.filter_map(|(ping, _)| ping.report.as_ref());
+        let causes = (reports.flat_map(|report| &report.health.causes))
+            .filter(|cause| cause.has_code(CauseCode::ReportLogFailing));
+        (causes.flat_map(|cause| cause.epochs.iter().copied()))
+            .chain(self.iterate_keyless_epochs())
+            .collect()
     }
 }

@@ -22,8 +22,6 @@ const REPLAY_REQUEST_TIMEOUT_MS: u64 = 3000;
 pub(super) struct ReplayRequest {
     /// [`EpochRecord::replay_count`] before the first attempt.
     initial_count: u64,
-    /// The version of the check for forgotten gaps at that time.
-    initial_check_version: u64,
     next_attempt_ms: u64,
 }
 
@@ -50,11 +48,10 @@ impl RollbackDetector {
         };
         let mut live_epochs =
             (scope.get_known_metadata().into_iter()).flat_map(Metadata::iterate_live_epochs);
-        self.knows_witnessed_gaps(scope)
-            && content
-                .closes
-                .iter()
-                .all(|&epoch| scope.is_close_known(epoch))
+        content
+            .closes
+            .iter()
+            .all(|&epoch| scope.is_close_known(epoch))
             && live_epochs.all(|(epoch, record)| {
                 scope.is_close_known(epoch) || has_recorded_objects(content, epoch, record)
             })
@@ -101,31 +98,28 @@ impl RollbackDetector {
         }
     }
 
-    /// Returns true once a replay of `epoch` and a check for forgotten gaps are requested after this
-    /// start, or no replay can run.
+    /// Returns true once a replay of `epoch` is requested after this start, or no replay can run.
     pub(super) fn poll_replay(&mut self, scope: &mut RollbackScope, epoch: Epoch) -> bool {
         let Some(metadata) = scope.sync.metadata() else {
             return true;
         };
-        let (record, check_version) = (metadata.epochs.get(&epoch), metadata.gap_check.version);
+        let record = metadata.epochs.get(&epoch);
         let Some(record) = record.filter(|record| record.is_rebuildable()) else {
             return true;
         };
         let request = self.replay_requests.entry(epoch).or_insert(ReplayRequest {
             initial_count: record.replay_count(),
-            initial_check_version: check_version,
             next_attempt_ms: 0,
         });
         let (is_committed, now_ms) = (
-            record.replay_count() != request.initial_count
-                && check_version != request.initial_check_version,
+            record.replay_count() != request.initial_count,
             scope.context.now_ms(),
         );
         if !is_committed && now_ms >= request.next_attempt_ms {
             request.next_attempt_ms = now_ms + REPLAY_REQUEST_TIMEOUT_MS;
             scope
                 .context
-                .commit_rebuild_change(RebuildChange::RequestChecks(epoch));
+                .commit_rebuild_change(RebuildChange::RequestReplay(epoch));
         }
         is_committed
     }

@@ -7,8 +7,7 @@
 //!
 //! After 8 minutes the node votes without either, and records that. If a witness later proves a
 //! rollback, the history has forked (`fork`, `comparison`). If none returns, the epochs that the log
-//! does not cover are marked (`deferred_marks`). The randomness replicas show a forgotten gap of the
-//! log (`witnessed_gaps`).
+//! does not cover are marked (`deferred_marks`).
 //!
 //! See `journal/rollback-detection.md` and `journal/timelines.md`.
 
@@ -21,7 +20,6 @@ mod log_proof;
 mod logged_epochs;
 mod quarantine;
 mod store_scan;
-mod witnessed_gaps;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -72,7 +70,6 @@ pub(crate) struct RollbackDetector {
     boot_tombstone: Tombstone,
     quarantine: Quarantine,
     scan: store_scan::StoreScan,
-    gaps: witnessed_gaps::WitnessedGaps,
     replay_requests: BTreeMap<Epoch, log_proof::ReplayRequest>,
     /// The groups in which this node may take part without restriction.
     admitted_groups: BTreeSet<RaftGroupId>,
@@ -130,7 +127,6 @@ impl RollbackDetector {
         (scope.state.current).record_own_positions(scope.replicas.get_log_positions());
         self.tick_quarantine(scope);
         self.tick_deferred_marks(scope);
-        self.tick_witnessed_gaps(scope);
         self.prune_rollback_record(scope);
     }
 
@@ -181,10 +177,7 @@ impl RollbackDetector {
                     logged_epochs::select_marked_epochs(state, sync.metadata()?, node, epochs);
                 Some(fork::create_fork_cause(node, &epochs))
             });
-        let gap_check = (sync.metadata()).and_then(|metadata| self.describe_gap_check(metadata));
-        forks
-            .chain(self.describe_witness_wait(state))
-            .chain(gap_check)
+        forks.chain(self.describe_witness_wait(state))
     }
 
     pub fn create_rollback_ping(
@@ -206,7 +199,7 @@ impl RollbackDetector {
             evidence: self.collect_evidence(scope, receiver),
             unwitnessed_starts: scope.list_unwitnessed_starts(receiver),
             start_ms: self.start_ms,
-            has_gap_quorum: self.has_gap_quorum(scope.context.now_ms()),
+            has_gap_quorum: false,
         }
     }
 

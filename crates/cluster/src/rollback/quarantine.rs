@@ -23,7 +23,7 @@ use crate::metadata::Metadata;
 use crate::node_state::NodeState;
 
 /// P3 allows 10 minutes. The rest is for the elections, the replay of the logs and the reveal.
-pub(super) const WITNESS_TIMEOUT_MS: u64 = 8 * 60_000;
+const WITNESS_TIMEOUT_MS: u64 = 8 * 60_000;
 /// How long the marks wait for the time of the randomness service, which no node has at its start.
 const SERVICE_TIMEOUT_MS: u64 = 5000;
 /// Bounds the marks for the epochs that a copy has missed.
@@ -55,14 +55,16 @@ pub(super) struct Quarantine {
     service_wait_start_ms: Option<u64>,
     /// The nodes that a replica waits for.
     awaited_nodes: BTreeSet<NodeId>,
+    /// The voters of each shard at its first check for a gap. One that joins later has no replica at
+    /// its first answer, although it has lost none.
+    first_voters: BTreeMap<RaftGroupId, BTreeSet<NodeId>>,
     /// The first metadata that this process has read from its group.
     initial_metadata: Option<Arc<Metadata>>,
 }
 
 impl Quarantine {
     /// Returns whether a gap of `epoch` is open that may be older than this start. The disk cannot have
-    /// forgotten a report of a later one. If the metadata has forgotten the gap or its whole epoch, the
-    /// randomness replicas restore it.
+    /// forgotten a report of a later one.
     fn has_initial_gap(&self, scope: &RollbackScope, epoch: Epoch) -> bool {
         (self.initial_metadata.as_ref().zip(scope.sync.metadata())).is_none_or(
             |(initial, current)| {
@@ -89,7 +91,7 @@ impl Quarantine {
 pub(super) struct PeerRun {
     boot_id: u64,
     /// When the first ping with `boot_id` arrived.
-    pub first_ping_ms: u64,
+    first_ping_ms: u64,
     /// The ticks since its last ping in which it counted as down.
     down_tick_count: u64,
     /// The disk and the time of its last ping outside a quarantine, and the nodes that were down then.
@@ -206,7 +208,7 @@ impl RollbackDetector {
                     (next_epoch.max(last.saturating_sub(MAX_MARKED_EPOCH_COUNT)))
                         .iterate_through(last)
                 });
-            // With a report log, the store has the key of such an epoch, or the randomness replicas its gap.
+            // With a report log, the store has the key of each such epoch that has taken a report.
             let later_epochs = later_epochs.filter(|_| !metadata.facts.is_enabled);
             let live_epochs = metadata.iterate_live_epochs().map(|(epoch, _)| epoch);
             epochs.extend(live_epochs.chain(later_epochs));
@@ -352,6 +354,10 @@ impl RollbackDetector {
         if let Some(epoch) = group.epoch() {
             let mut partners = self.list_possible_partners(scope, &members);
             let needs_replay = scope.is_quarantined() && members.can_commit_with(&partners);
+            if needs_replay {
+                (self.quarantine.first_voters.entry(group))
+                    .or_insert_with(|| members.voters.clone());
+            }
             // No peer can show what such a majority has forgotten, and neither can a log with a gap.
             partners.retain(|&node| self.may_have_forgotten(scope, node, group, &members));
             let is_unverifiable = needs_replay
@@ -427,6 +433,7 @@ impl RollbackDetector {
         let Quarantine {
             unverified_peers,
             evidence,
+            first_voters,
             ..
         } = &self.quarantine;
         // Such a peer has applied the same rule, and knows better which gaps are older than its start.
@@ -438,7 +445,9 @@ impl RollbackDetector {
         members.voters.contains(&node)
             && !is_admitted_voter
             && (unverified_peers.contains(&node)
-                || (evidence.get(&node)).is_some_and(|first| !first.log_tails.contains_key(&group)))
+                || (first_voters.get(&group)).is_some_and(|voters| voters.contains(&node))
+                    && (evidence.get(&node))
+                        .is_some_and(|first| !first.log_tails.contains_key(&group)))
     }
 
     /// Returns `None` until the replica of `group` has replayed its changes of membership.
@@ -583,7 +592,6 @@ impl RollbackDetector {
         ping.rollback.is_quarantined.then_some(())?;
         let mut evidence = Evidence {
             non_voter_logs: scope.replicas.removed_logs().clone(),
-            witnessed_gaps: self.list_witnessed_gaps(receiver),
             ..Evidence::default()
         };
         for &group in scope.state.current.replicas.keys() {

@@ -4,10 +4,9 @@ use std::sync::Arc;
 use std::thread::Thread;
 
 use asterism_cluster_api::{
-    AdminCommand, AdminError, Cause, CauseCode, Cluster, ClusterStatus, ClusterView, GapAnswers,
-    GapRequest, Health, IntakeOutcome, REQUEST_TIMEOUT, ReadError, RelayDirective, RelaySync,
-    ReplayBatch, ReplayOutput, ScarceResource, Submission, TimeReading, Unavailable,
-    VerificationKey,
+    AdminCommand, AdminError, Cause, CauseCode, Cluster, ClusterStatus, ClusterView, Health,
+    IntakeOutcome, REQUEST_TIMEOUT, ReadError, RelayDirective, RelaySync, ReplayBatch,
+    ReplayOutput, ScarceResource, Submission, TimeReading, Unavailable, VerificationKey,
 };
 use asterism_protocol::{Epoch, KeysDocument};
 use asterism_shard::{ShardId, ShardQuery, ShardResponse};
@@ -190,17 +189,6 @@ impl Cluster for ClusterHandle {
             Event::SyncRelay(Box::new(sync), reply)
         })
         .await?
-    }
-
-    async fn create_gap_request(&self) -> Option<GapRequest> {
-        self.call_node(Latency::NextTick, Event::CreateGapRequest)
-            .await?
-    }
-
-    fn report_gap_answers(&self, answers: GapAnswers) {
-        let input = move || Event::ReportGapAnswers(answers);
-        // A node that has stopped publishes no keys.
-        let _ = self.inputs.send(Box::new(input));
     }
 
     fn report_randomness(&self, documents: Vec<Option<KeysDocument>>) {

@@ -77,7 +77,7 @@ impl Inspector<'_> {
             hedge_count: self.context.counters.hedge_count,
             repair_count: self.context.counters.repair_count,
             io_error_count: self.context.counters.io_error_count,
-            report_log: self.log_writer.collect_gauges(now_ms),
+            report_log: self.log_writer.collect_gauges(self.context),
             ..NodeGauges::default()
         };
         let Some(metadata) = self.sync.metadata() else {

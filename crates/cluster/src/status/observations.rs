@@ -89,6 +89,7 @@ impl Inspector<'_> {
             awaited_nodes: self.rollback.awaited_nodes().clone(),
             unreadable_epochs: self.replayer.list_unreadable_epochs(),
             version: Some(FormatVersion::CURRENT),
+            is_store_empty: self.context.store_calls.owner_check.is_empty(),
             stored_metadata: (self.state.metadata_copy.metadata())
                 .filter(|_| self.sync.metadata().is_none())
                 .cloned(),
@@ -131,7 +132,7 @@ impl Inspector<'_> {
                 .into_iter())
             .chain(self.log_writer.iterate_stored_epochs(self.sync))
             .collect(),
-            unlogged_epochs: self.log_writer.list_unlogged_epochs(self.sync),
+            unlogged_epochs: self.log_writer.list_unlogged_epochs(),
             confirmed_ms: self.clock.get_confirmed_ms(),
             disk_failure_ms: self.disk.get_failure_duration_ms(self.now_ms()),
             has_paused_shards: self.disk.should_pause_shards(),
@@ -193,6 +194,7 @@ impl Inspector<'_> {
         let time = self.compute_cluster_time(metadata);
         let mut observations = Observations {
             time,
+            logged_metadata: self.facts.get_logged_metadata(),
             ..Observations::default()
         };
         let rebuild_delay_ms = self.context.config.rebuild_delay_s.saturating_mul(1000);

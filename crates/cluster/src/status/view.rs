@@ -158,9 +158,7 @@ impl Inspector<'_> {
         let member = metadata.members.get(&self.node_id());
         member.is_some()
             && (self.sync.is_ready()
-                || metadata
-                    .epochs
-                    .contains_key(&self.compute_current_epoch().get_default())
+                || metadata.has_epoch_or_awaits_log(self.compute_current_epoch().get_default())
                     && member.and_then(|record| record.disk_id) == Some(self.state.current.disk_id)
                     && self.deleter.iterate_pending_epochs(self.state).count() == 0
                     && groups

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use asterism_cluster_api::{
     AdminCommand, AdminError, Cause, Cluster, ClusterSettings, ClusterStatus, ClusterView,
-    EpochState, EpochView, GapAnswers, GapRequest, Health, IntakeOutcome, NodeId, ReadError,
-    ScarceResource, Submission, TimeReading, Unavailable,
+    EpochState, EpochView, Health, IntakeOutcome, NodeId, ReadError, ScarceResource, Submission,
+    TimeReading, Unavailable,
 };
 use asterism_protocol::{Epoch, EpochSchedule, KeysDocument, Metric};
 use asterism_shard::{ShardId, ShardQuery, ShardResponse};
@@ -190,12 +190,6 @@ impl<S: Shards> Cluster for MockCluster<S> {
                 ..Default::default()
             })
     }
-
-    async fn create_gap_request(&self) -> Option<GapRequest> {
-        None
-    }
-
-    fn report_gap_answers(&self, _: GapAnswers) {}
 
     fn report_randomness(&self, documents: Vec<Option<KeysDocument>>) {
         *self.randomness_documents.write() = documents;

@@ -225,12 +225,7 @@ fn rebuild_marks_the_epoch_if_the_log_lacks_an_acknowledged_report() {
                 simulation.store.memory.objects.remove(&id.format_key());
             }
         },
-        |simulation| {
-            simulation.store.outage = Some(StoreOutage::Refused);
-            simulation.run_for(5000);
-            simulation.inject_empty_disk(NodeId(4), 100);
-            simulation.store.outage = None;
-        },
+        Simulation::roll_back_store,
     ];
     faults
         .into_par_iter()
@@ -249,11 +244,8 @@ fn rebuild_marks_the_epoch_if_the_log_lacks_an_acknowledged_report() {
 #[test]
 fn rebuilt_epoch_is_marked_while_the_log_has_a_gap() {
     let mut simulation = start_loaded_cluster(0, 3);
-    simulation.store.outage = Some(StoreOutage::Refused);
-    simulation.run_for(5000);
+    simulation.roll_back_store();
     simulation.stop_faults();
-    simulation.inject_empty_disk(NodeId(4), 100);
-    simulation.store.outage = None;
     simulation.lose_shard_majorities();
     simulation.damage_logs(SURVIVOR, "epochs");
     simulation.recover_exactly(&[]);
@@ -264,15 +256,13 @@ fn rebuilt_epoch_is_marked_while_the_log_has_a_gap() {
 #[test]
 fn recovery_keeps_a_survivor_that_has_the_reports_of_a_gap() {
     let mut simulation = start_loaded_cluster(0, 3);
-    simulation.store.outage = Some(StoreOutage::Refused);
-    simulation.run_for(5000);
+    simulation.roll_back_store();
     simulation.stop_faults();
     simulation.run_for(16_000);
     simulation.inject_empty_disk(NodeId(4), 100);
     VICTIMS
         .into_iter()
         .for_each(|id| simulation.inject_empty_disk(id, 100));
-    simulation.store.outage = None;
     simulation.recover_exactly(&[]);
     simulation.run_for(10_000);
     let (expected_count, _) =
@@ -422,15 +412,14 @@ fn lost_majority_that_hears_no_recovered_node_acknowledges_nothing() {
     assert_eq!(return_lost_majority(true), (false, false));
 }
 
-/// That looks like an outage of the store beside a node that is down.
 #[test]
-fn lost_majority_that_reaches_no_store_either_marks_the_epoch() {
-    assert_eq!(return_lost_majority(false), (true, true));
+fn lost_majority_that_reaches_no_store_either_acknowledges_nothing() {
+    assert_eq!(return_lost_majority(false), (false, false));
 }
 
-/// The epoch is rebuilt after its grace period, while its collectors still upload their backlogs.
+/// The epoch is rebuilt after its grace period, while its collectors still repeat their writes.
 #[test]
-fn close_of_a_rebuilt_epoch_waits_for_the_reports_of_its_gap() {
+fn epoch_that_is_rebuilt_after_an_outage_across_its_close_has_every_report() {
     let mut simulation = start_loaded_epoch(0, 3, 30);
     simulation.store.outage = Some(StoreOutage::Refused);
     simulation.run_for(15_000);
@@ -451,10 +440,11 @@ fn close_of_a_rebuilt_epoch_waits_for_the_reports_of_its_gap() {
         actual_count >= expected_count,
         "{actual_count} of {expected_count}"
     );
+    assert!(!simulation.is_incomplete(EPOCH));
 }
 
 #[test]
-fn removed_node_closes_its_gap_first() {
+fn node_that_is_removed_during_an_outage_leaves_no_gap() {
     let mut simulation = start_loaded_cluster(0, 3);
     simulation.store.outage = Some(StoreOutage::Refused);
     simulation.run_for(5000);
@@ -469,17 +459,15 @@ fn removed_node_closes_its_gap_first() {
     });
 }
 
-/// The storage nodes restart beside the gap of node 4, whose last write ends after the close marker.
+/// The storage nodes restart during an outage, and the last write of node 4 ends after the close marker.
 #[test]
-fn object_that_finds_the_close_marker_keeps_no_gap_open() {
+fn object_that_finds_the_close_marker_is_not_acknowledged_and_marks_nothing() {
     let mut simulation = super::report_log::start_idle_cluster(30);
     let (collector, close_ms) = (NodeId(4), simulation.scenario.schedule.close_ms(EPOCH));
+    assert_eq!(simulation.submit_report(collector), IntakeOutcome::Accepted);
     simulation.store.outage = Some(StoreOutage::Refused);
-    assert_eq!(simulation.submit_report(collector), IntakeOutcome::Accepted);
     (1..=3).for_each(|id| simulation.inject_crash(NodeId(id), 100));
-    simulation.run_for(close_ms - 1500 - simulation.now_ms);
-    assert!(simulation.is_incomplete(EPOCH));
-    assert_eq!(simulation.submit_report(collector), IntakeOutcome::Accepted);
+    simulation.run_for(10_000);
     simulation.store.outage = None;
     simulation.run_for(close_ms - 20 - simulation.now_ms);
     simulation.store.next_object_delay_ms = Some(10);

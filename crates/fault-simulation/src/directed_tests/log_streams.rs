@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use asterism_report_log::ObjectId;
 
 use super::create_scenario;
-use crate::simulation::{Simulation, StoreOutage};
+use crate::simulation::Simulation;
 use crate::start_simulation;
 
 /// A stream is busy at 4 KiB.
@@ -29,21 +29,20 @@ fn count_writing_streams(simulation: &mut Simulation, duration_ms: u64) -> usize
 }
 
 #[test]
-fn backlog_is_uploaded_in_parallel_streams_which_then_stop_writing() {
+fn slow_store_gets_parallel_streams_which_then_stop_writing() {
     let mut simulation = start_cluster();
     let writer_count = simulation.hosts.len();
     simulation.run_for(5000);
-    simulation.store.outage = Some(StoreOutage::Refused);
-    simulation.run_for(30_000);
-
-    simulation.store.outage = None;
-    simulation.store.max_delay_ms = 100;
-    // This covers the delay of a retry, but no stream's whole backlog. Revealed secrets add streams.
-    assert!(count_writing_streams(&mut simulation, 1500) >= 8 * writer_count);
+    (0..20).for_each(|_| simulation.send_new_reports());
+    simulation.store.max_delay_ms = 300;
+    simulation.run_for(2000);
+    // Revealed secrets add one stream per node.
+    assert!(count_writing_streams(&mut simulation, 3000) >= 4 * writer_count);
+    simulation.stop_faults();
     simulation.store.max_delay_ms = 2;
-    simulation.wait_for_status("the gaps are closed", 20_000, |status| {
-        status.health.causes.is_empty()
-    });
+    simulation.run_for(16_000);
+    simulation.faults.has_stopped = false;
+    simulation.send_new_reports();
     assert!(count_writing_streams(&mut simulation, 2000) <= 2 * writer_count);
     simulation.finish_run();
 }

@@ -53,7 +53,7 @@ impl Simulation {
         assert_eq!(self.send_command(NODES[0], command), Some(Ok(())));
     }
 
-    fn register_metric(&mut self, name: &str) -> Option<Result<(), AdminError>> {
+    pub(super) fn register_metric(&mut self, name: &str) -> Option<Result<(), AdminError>> {
         let attributes = self.workload.metrics[0].attributes().to_vec();
         let metric = Metric::new(name, 50, attributes).unwrap();
         self.send_command(NODES[1], AdminCommand::ApplyMetrics(vec![metric]))
@@ -93,6 +93,17 @@ impl Simulation {
         });
     }
 
+    fn count_acknowledged_reports(&self, epoch: Epoch) -> usize {
+        let reports = self.model.reports.iter();
+        (reports.filter(|own| own.report.epoch == epoch && own.acknowledged_ms.is_some())).count()
+    }
+
+    fn assert_no_mark(&mut self) {
+        for entry in self.fetch_status().unwrap().epochs {
+            assert!(!entry.is_incomplete, "epoch {} is marked", entry.epoch);
+        }
+    }
+
     /// Checks every promise without an exemption, and that the log has nothing of a closed epoch.
     fn finish_exactly(&mut self) {
         self.stop_faults();
@@ -112,7 +123,6 @@ impl Simulation {
 /// that key would confirm uploads of epoch 2 which nobody can open.
 #[test]
 fn relays_get_no_key_of_a_future_epoch_that_the_log_lacks() {
-    // Direct reports would open a gap beside the slow store.
     let mut simulation = Simulation::new(create_cluster_scenario(true));
     simulation.run_for(3000);
     simulation.start_relays();
@@ -135,15 +145,13 @@ fn relays_get_no_key_of_a_future_epoch_that_the_log_lacks() {
     assert!(!simulation.is_incomplete(Epoch::new(2)));
 }
 
-/// The store is down from before the reservation of the key of epoch 2 until the nodes are lost, just
-/// after they have created that epoch. No report opens a gap, so only the relays can show the loss.
+/// The store is down from before the reservation of the key of epoch 2 until the nodes are lost, after
+/// that epoch was due.
 #[test]
-fn uploads_under_a_key_that_only_the_lost_nodes_had_are_marked() {
+fn relays_confirm_no_upload_under_a_key_that_only_the_lost_nodes_had() {
     // The recovery is in epoch 2, after its grace period, or so late that it gets no shards.
     [2, 4, 13].into_par_iter().for_each(|recovery_epoch| {
-        let mut scenario = create_cluster_scenario(true);
-        (scenario.relays.iter_mut()).for_each(|own| own.data_loss = Some(DataLoss::NodeMajority));
-        let mut simulation = Simulation::new(scenario);
+        let mut simulation = Simulation::new(create_cluster_scenario(true));
         simulation.run_for(3000);
         simulation.start_relays();
         simulation.run_into_epoch(0, 29_500);
@@ -152,24 +160,22 @@ fn uploads_under_a_key_that_only_the_lost_nodes_had_are_marked() {
         simulation.erase_all_nodes();
         simulation.store.outage = None;
         simulation.run_into_epoch(2, 1000);
-        assert_eq!(simulation.run_sessions(10, 50), 10);
+        simulation.run_sessions(10, 50);
+        assert_eq!(simulation.count_acknowledged_reports(Epoch::new(2)), 0);
         simulation.run_into_epoch(recovery_epoch, 20_000);
         // Those close without result files.
         (simulation.model.closed_epochs)
             .extend((2..recovery_epoch.saturating_sub(8)).map(Epoch::new));
         simulation.recover_from_log(&[]);
         simulation.run_for(5000);
-        assert!(simulation.is_incomplete(Epoch::new(2)), "{recovery_epoch}");
+        simulation.assert_no_mark();
     });
 }
 
-/// The nodes are lost in epoch 0 during an outage, and recovered in epoch 1. No client can have used
-/// their key of epoch 2.
+/// The nodes are lost in epoch 0 during an outage, and recovered in epoch 1.
 #[test]
-fn loss_of_all_nodes_during_an_outage_marks_no_future_epoch() {
-    let mut scenario = create_cluster_scenario(true);
-    (scenario.relays.iter_mut()).for_each(|own| own.data_loss = Some(DataLoss::NodeMajority));
-    let mut simulation = Simulation::new(scenario);
+fn loss_of_all_nodes_during_an_outage_marks_no_epoch_of_a_later_recovery() {
+    let mut simulation = Simulation::new(create_cluster_scenario(true));
     simulation.run_for(3000);
     simulation.start_relays();
     simulation.start_browsers();
@@ -182,17 +188,14 @@ fn loss_of_all_nodes_during_an_outage_marks_no_future_epoch() {
     simulation.recover_from_log(&[]);
     simulation.run_into_epoch(2, 10_000);
     simulation.wait_for_new_commit();
-    let marks = [0, 2].map(|epoch| simulation.is_incomplete(Epoch::new(epoch)));
-    assert_eq!(marks, [true, false]);
+    simulation.finish_exactly();
 }
 
-/// The lost nodes have opened a gap, and have given the key of epoch 2 to the relays, which hear of the
-/// recovery only after they have confirmed uploads under that key.
+/// The lost nodes have reserved a key of epoch 2 during an outage. The relays hear of the recovery only
+/// after that epoch has started.
 #[test]
-fn uploads_under_a_lost_key_are_marked_if_their_epoch_starts_after_the_recovery() {
-    let mut scenario = create_cluster_scenario(true);
-    (scenario.relays.iter_mut()).for_each(|own| own.data_loss = Some(DataLoss::NodeMajority));
-    let mut simulation = start_simulation(scenario);
+fn relays_that_miss_a_recovery_lose_no_upload_of_the_next_epoch() {
+    let mut simulation = start_simulation(create_cluster_scenario(true));
     simulation.start_relays();
     simulation.run_into_epoch(0, 29_500);
     simulation.store.outage = Some(StoreOutage::Refused);
@@ -202,18 +205,18 @@ fn uploads_under_a_lost_key_are_marked_if_their_epoch_starts_after_the_recovery(
             [f64::from(matches!(address, Address::Node(_))); 2]
         });
     }
-    simulation.model.observed_rows.clear();
     simulation.erase_all_nodes();
     simulation.store.outage = None;
     simulation.workload.revealed_keys.clear();
     simulation.recover_from_log(&[]);
     simulation.run_into_epoch(2, 1000);
-    assert!(simulation.run_sessions(10, 50) >= 10);
+    simulation.run_sessions(10, 50);
     simulation.run_into_epoch(2, 15_000);
-    assert!(simulation.is_incomplete(Epoch::new(2)));
+    assert!(simulation.run_sessions(10, 50) >= 10);
+    simulation.finish_exactly();
 }
 
-/// All nodes return from copies of epoch 0 in epoch 4. The relays have uploads of epoch 2, under a key
+/// All nodes and the store return from copies of epoch 0 in epoch 4. The relays have uploads of epoch 2, under a key
 /// that the log lacks, and one of them is down.
 #[test]
 fn deletion_of_a_skipped_epoch_waits_for_every_relay() {
@@ -224,12 +227,12 @@ fn deletion_of_a_skipped_epoch_waits_for_every_relay() {
     simulation.start_relays();
     simulation.run_into_epoch(0, 29_000);
     let old_disks = NODES.map(|id| (id, simulation.copy_disk(id, FileCopy)));
-    simulation.store.outage = Some(StoreOutage::Refused);
+    let old_objects = simulation.store.memory.objects.clone();
     simulation.run_into_epoch(1, 25_000);
     for (id, disk) in old_disks {
         simulation.replace_disk(id, disk, 80_000);
     }
-    simulation.store.outage = None;
+    simulation.store.memory.objects = old_objects;
     simulation.run_into_epoch(2, 1000);
     assert_eq!(simulation.run_sessions(10, 50), 10);
     simulation.run_into_epoch(4, 10_000);
@@ -396,7 +399,7 @@ fn clients_go_on_in_an_epoch_whose_creation_the_survivor_has_missed() {
 }
 
 #[test]
-fn outage_of_the_store_delays_a_close_and_a_new_metric_but_no_rollover() {
+fn outage_of_the_store_delays_a_close_a_new_metric_and_an_epoch_without_a_logged_key() {
     let outages = [
         StoreOutage::Refused,
         StoreOutage::Hung,
@@ -408,11 +411,11 @@ fn outage_of_the_store_delays_a_close_and_a_new_metric_but_no_rollover() {
         simulation.store.outage = Some(outage);
         // The key of epoch 2 is not logged.
         simulation.run_into_epoch(2, 1000);
-        simulation.wait_for_new_commit();
-        assert_eq!(
-            simulation.fetch_status().unwrap().epochs[0].state,
-            EpochState::Closing
-        );
+        // A node that starts now serves the reads of the earlier epochs.
+        simulation.inject_crash(NODES[2], 100);
+        simulation.run_until("every node is ready", 15_000, |own| own.are_all_ready());
+        let epochs = simulation.fetch_status().unwrap().epochs;
+        assert_eq!((epochs.len(), epochs[0].state), (2, EpochState::Closing));
         assert!(simulation.has_cause(NODES[0], CauseCode::FactsNotLogged));
         let result = simulation.register_metric("later");
         assert!(
@@ -420,6 +423,7 @@ fn outage_of_the_store_delays_a_close_and_a_new_metric_but_no_rollover() {
             "{result:?}"
         );
         simulation.store.outage = None;
+        simulation.wait_for_new_commit();
         // The log catches up, and then suffices for a recovery.
         simulation.run_into_epoch(3, 15_000);
         simulation.erase_all_nodes();
@@ -428,27 +432,24 @@ fn outage_of_the_store_delays_a_close_and_a_new_metric_but_no_rollover() {
     });
 }
 
-/// Only the relays have seen that the cluster went on without the store.
+/// The relays keep the uploads of the outage.
 #[test]
-fn loss_of_all_nodes_during_an_outage_of_the_store_is_marked() {
+fn loss_of_all_nodes_during_an_outage_of_the_store_loses_no_upload() {
     [false, true].into_par_iter().for_each(|is_restored| {
         let mut simulation = Simulation::new(Scenario {
             relays: Some(RelayScenario {
                 max_delay_ms: 1000,
-                data_loss: Some(DataLoss::NodeMajority),
                 ..FLEET
             }),
-            ..create_outage_scenario(300)
+            ..create_outage_scenario(150)
         });
         simulation.start_relays();
         simulation.run_sessions(10, 50);
         let old_disks = NODES.map(|id| (id, simulation.copy_disk(id, FileCopy)));
         simulation.store.outage = Some(StoreOutage::Refused);
         assert_eq!(simulation.run_sessions(60, 50), 60);
-        simulation.run_until("the relays have delivered", 60_000, |own| {
-            own.count_waiting_reports() == 0
-        });
-        simulation.run_for(3000);
+        simulation.run_for(60_000);
+        assert!(simulation.count_waiting_reports() >= 60);
         for (id, disk) in old_disks {
             match is_restored {
                 true => simulation.replace_disk(id, disk, 100),
@@ -458,9 +459,10 @@ fn loss_of_all_nodes_during_an_outage_of_the_store_is_marked() {
         simulation.store.outage = None;
         simulation.run_for(3000);
         simulation.recover_from_log(&[]);
-        simulation.wait_for_status("epoch 0 is marked", 30_000, |status| {
-            status.epochs[0].is_incomplete
+        simulation.run_until("the relays have delivered", 60_000, |own| {
+            own.count_waiting_reports() == 0
         });
+        simulation.finish_exactly();
     });
 }
 
@@ -755,7 +757,7 @@ fn gap_of_an_epoch_that_is_created_after_a_restart_marks_nothing() {
         simulation.run_for(1000 + 200 * step);
         simulation.inject_full_disk(NODES[2], 25_000);
         simulation.run_into_epoch(1, 2000);
-        simulation.store.outage = Some(StoreOutage::Refused);
+        simulation.roll_back_store();
         simulation.run_into_epoch(1, 15_000);
         assert!(!simulation.is_incomplete(Epoch::new(1)), "step={step}");
     });
@@ -774,7 +776,7 @@ fn node_that_joins_during_the_restart_of_a_minority_marks_nothing() {
         scenario.schedule.origin_s = Simulation::new(scenario.clone()).now_ms / 1000;
         let mut simulation = start_simulation(scenario);
         simulation.run_into_epoch(0, 5000);
-        simulation.store.outage = Some(StoreOutage::ResponsesLost);
+        simulation.roll_back_store();
         for id in [NODES[1], NODES[3]] {
             simulation.inject_crash(id, 3000);
         }
@@ -801,7 +803,7 @@ fn peers_that_have_created_an_epoch_since_their_restart_mark_nothing() {
         simulation.run_for(1000 + 50 * step);
         simulation.block_links(NODES[1], 25_000, [1.0; 2]);
         simulation.run_into_epoch(1, 2000);
-        simulation.store.outage = Some(StoreOutage::Refused);
+        simulation.roll_back_store();
         simulation.run_into_epoch(1, 20_000);
         assert!(!simulation.is_incomplete(Epoch::new(1)), "step={step}");
     });

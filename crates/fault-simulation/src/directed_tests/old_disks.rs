@@ -137,16 +137,16 @@ fn emptied_store_does_not_take_the_place_of_a_witness() {
     assert_no_acknowledgement(&mut simulation, 20_000);
 }
 
-/// The store has no position that the copy lacks, because it was down.
+/// The store has the positions of the reports between the copy and the outage.
 #[test]
-fn disk_from_before_a_gap_waits_for_its_witness_although_the_store_is_up() {
+fn disk_from_before_an_outage_of_the_store_waits_for_its_witness() {
     let mut simulation = start_simulation(create_outage_scenario(90));
-    simulation.schedule_event(5000, |own| own.store.outage = Some(StoreOutage::Refused));
+    simulation.schedule_event(8000, |own| own.store.outage = Some(StoreOutage::Refused));
     restore_old_copy(&mut simulation, (MountedSnapshot, 6000, 20_000));
     simulation.store.outage = None;
     assert_no_acknowledgement(&mut simulation, 20_000);
     wait_for_acknowledgement(&mut simulation, RESTART_TIMEOUT_MS);
-    simulation.finish_run();
+    finish_without_loss(simulation);
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -194,11 +194,7 @@ fn vote_without_a_log_marks_the_epoch_at_its_close_unless_the_witness_has_verifi
 fn unverified_move_beside_a_gap_marks_the_epoch_without_a_rebuild() {
     let mut simulation = start_simulation(create_outage_scenario(60));
     simulation.run_for(5000);
-    simulation.store.outage = Some(StoreOutage::Refused);
-    simulation.run_for(10_000);
-    // The objects that this collector has kept are lost with its disk.
-    simulation.inject_empty_disk(OTHER_NODES[1], 100);
-    simulation.store.outage = None;
+    simulation.roll_back_store();
     simulation.run_for(10_000);
     simulation.inject_moved_directory(RESTARTED_NODE, 5000);
     simulation.run_for(2000);

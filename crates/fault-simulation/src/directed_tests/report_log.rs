@@ -1,25 +1,30 @@
-//! The write path of the report log: what it has at each acknowledgement, and after an outage.
+//! The write path of the report log: what it has at each acknowledgement, and what an outage refuses.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use asterism_cluster::{Event, JobQueue, LogId};
-use asterism_cluster_api::{CauseCode, Deletion, IntakeOutcome, NodeId, Unavailable};
+use asterism_cluster::{Event, JobQueue};
+use asterism_cluster_api::{
+    AdminError, CauseCode, Deletion, EpochState, IntakeOutcome, NodeId, Severity, Submission,
+    Unavailable,
+};
 use asterism_protocol::{Epoch, parse_batch};
 use asterism_report_log::{
     ObjectHeader, ObjectId, StreamId, format_close_marker_key, format_generation_key, open_object,
 };
-use asterism_storage::Disk;
+use asterism_storage::{Disk, write_atomic};
+use rayon::prelude::*;
 
 use super::create_scenario;
-use crate::simulation::{Simulation, StoreOutage};
-use crate::{Profile, Scenario, start_simulation};
+use crate::faults::recovery::create_recover_command;
+use crate::simulation::{ProcessId, Simulation, StoreOutage};
+use crate::start_simulation;
 
 const EPOCH: Epoch = Epoch::new(0);
-const STORAGE_NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 const COLLECTOR_NODE: NodeId = NodeId(4);
 const TIMEOUT_MS: u64 = 60_000;
 const UNKNOWN_OUTCOME: IntakeOutcome = IntakeOutcome::Unavailable(Unavailable::Timeout);
+const LOG_REFUSAL: IntakeOutcome = IntakeOutcome::Unavailable(Unavailable::ReportLog);
 
 /// Returns a cluster without clients, whose first epoch takes reports.
 pub(super) fn start_idle_cluster(length_s: u64) -> Simulation {
@@ -31,16 +36,43 @@ pub(super) fn start_idle_cluster(length_s: u64) -> Simulation {
 
 impl Simulation {
     pub(super) fn submit_report(&mut self, id: NodeId) -> IntakeOutcome {
-        let process = self.hosts[&id].process.as_ref().unwrap().id;
-        let report = self.workload.generate_report(EPOCH, &mut self.rng);
-        let index = self.model.add_report(report);
-        self.model.record_attempt(index, self.now_ms);
-        let submission = self.build_submission(process, EPOCH, [index]);
+        let (process, index, submission) = self.prepare_report(id);
         let outcome = self.wait_for_reply(|simulation, reply| {
             simulation.schedule_input(process, 0, Event::SubmitIntake(submission, reply))
         });
         self.record_outcome(index..index + 1, outcome.unwrap());
         outcome.unwrap()
+    }
+
+    /// Like [`Self::submit_report`], without waiting for the outcome.
+    pub(super) fn send_report(&mut self, id: NodeId) {
+        let (process, index, submission) = self.prepare_report(id);
+        let reply =
+            self.create_reply(move |own, outcome| own.record_outcome(index..index + 1, outcome));
+        self.schedule_input(process, 0, Event::SubmitIntake(submission, Box::new(reply)));
+    }
+
+    fn prepare_report(&mut self, id: NodeId) -> (ProcessId, usize, Submission) {
+        let process = self.hosts[&id].process.as_ref().unwrap().id;
+        let report = self.workload.generate_report(EPOCH, &mut self.rng);
+        let index = self.model.add_report(report);
+        self.model.record_attempt(index, self.now_ms);
+        (
+            process,
+            index,
+            self.build_submission(process, EPOCH, [index]),
+        )
+    }
+
+    /// Gives the log a gap: the store loses all reports and all snapshots but the first, as if it were an old copy.
+    pub(super) fn roll_back_store(&mut self) {
+        let objects = &mut self.store.memory.objects;
+        let mut keys = objects.keys().filter(|key| key.starts_with("facts/"));
+        let first_key = keys.next().unwrap().clone();
+        objects.retain(|key, _| {
+            *key == first_key || !key.starts_with("facts/") && ObjectId::parse_key(key).is_none()
+        });
+        self.wait_for_cause(CauseCode::ReportLogGap, 10_000);
     }
 
     /// Returns the last header of each stream and all reports, and checks that no object is missing.
@@ -72,6 +104,25 @@ impl Simulation {
             .count()
     }
 
+    fn count_accepted_reports(&mut self) -> u64 {
+        let process = self.select_ready_process().unwrap();
+        self.read_results(process, EPOCH).0.accepted
+    }
+
+    /// Moves the reports in the store to the disk of node `id`, as release 0.4.0 kept them in an outage.
+    fn create_backlog(&mut self, id: NodeId) {
+        let disk = &self.hosts[&id].disk;
+        disk.create_directory(Path::new("backlog/0")).unwrap();
+        self.store.memory.objects.retain(|key, object| {
+            let Some(id) = ObjectId::parse_key(key) else {
+                return true;
+            };
+            let path = format!("backlog/0/{}-{:016x}", id.stream, id.sequence);
+            write_atomic(disk, Path::new(&path), 1, object).unwrap();
+            false
+        });
+    }
+
     fn count_backlog_files(&self) -> usize {
         let disks = self.hosts.values().map(|host| &host.disk);
         disks
@@ -82,9 +133,9 @@ impl Simulation {
     fn list_log_causes(&mut self) -> Vec<String> {
         let causes = self.fetch_status().unwrap().health.causes.into_iter();
         let codes = causes.map(|cause| cause.code);
-        codes
-            .filter(|code| code.starts_with("report_log"))
-            .collect()
+        Vec::from_iter(BTreeSet::from_iter(
+            codes.filter(|code| code.starts_with("report_log")),
+        ))
     }
 
     fn wait_for_log_causes(&mut self, expected: &[&str]) {
@@ -116,210 +167,295 @@ fn each_acknowledged_report_is_logged_and_later_objects_have_its_position() {
     simulation.finish_run();
 }
 
-/// The clients and readers assert that acknowledgements and reveals stay on time.
+/// The readers assert that reads go on, and that each earlier report is revealed on time.
 #[test]
-fn log_catches_up_after_an_outage_that_stops_neither_acknowledgements_nor_reveals() {
-    for (outage, duration_s) in [
+fn outage_refuses_reports_and_raises_a_critical_cause_until_the_store_returns() {
+    let outages = [
         (StoreOutage::Hung, 600),
         (StoreOutage::Refused, 20),
-        (StoreOutage::ResponsesLost, 20),
-    ] {
+        (StoreOutage::ResponsesLost, 30),
+    ];
+    outages.into_par_iter().for_each(|(outage, duration_s)| {
         let mut simulation = start_simulation(create_scenario(duration_s + 60, 1));
         simulation.run_for(5000);
-        let first_index = simulation.model.reports.len();
         simulation.store.outage = Some(outage);
+        let start_ms = simulation.now_ms + 200;
         simulation.run_for(duration_s * 1000);
-        assert_eq!(
-            simulation.list_log_causes(),
-            ["report_log_failing", "report_log_gap"]
-        );
-        let reports = simulation.model.reports[first_index..].iter();
-        let delays_ms = reports
-            .filter_map(|tracked| Some(tracked.acknowledged_ms? - tracked.first_attempt_ms?));
-        assert!(delays_ms.max().unwrap() < 1700, "{outage:?}");
-        assert!(
-            simulation.count_unlogged_reports() as u64 > 10 * duration_s,
-            "{outage:?}"
-        );
+        let mut reports = simulation.model.reports.iter();
+        assert!(reports.all(|tracked| tracked.acknowledged_ms < Some(start_ms)));
+        assert_eq!(simulation.count_unlogged_reports(), 0, "{outage:?}");
+        assert_eq!(simulation.list_log_causes(), ["report_log_failing"]);
+        let cause = simulation.wait_for_cause(CauseCode::ReportLogFailing, 0);
+        assert_eq!(cause.severity, Severity::Critical);
 
         simulation.store.outage = None;
         simulation.wait_for_log_causes(&[]);
-        assert_eq!(simulation.count_unlogged_reports(), 0, "{outage:?}");
-        assert_eq!(simulation.count_backlog_files(), 0, "{outage:?}");
-        simulation.finish_run();
-    }
-}
-
-#[test]
-fn unlogged_report_is_acknowledged_only_after_its_gap_has_committed() {
-    let mut simulation = start_idle_cluster(600);
-    simulation.store.outage = Some(StoreOutage::Refused);
-    for id in STORAGE_NODES {
-        simulation.get_host_mut(id).get_job_delay_ms =
-            |queue| 3000 * u64::from(queue == JobQueue::Log(LogId::Metadata));
-    }
-    assert_eq!(simulation.submit_report(COLLECTOR_NODE), UNKNOWN_OUTCOME);
-    for id in STORAGE_NODES {
-        simulation.get_host_mut(id).get_job_delay_ms = |_| 0;
-    }
-    simulation.run_for(10_000);
-    assert_eq!(
-        simulation.submit_report(COLLECTOR_NODE),
-        IntakeOutcome::Accepted
-    );
-    simulation.inject_empty_disk(COLLECTOR_NODE, 100);
-    simulation.store.outage = None;
-    simulation.run_for(30_000);
-    assert_eq!(simulation.count_unlogged_reports(), 1);
-    assert_eq!(simulation.list_log_causes(), ["report_log_gap"]);
-}
-
-#[test]
-fn unlogged_report_is_acknowledged_only_after_a_replica_has_stored_its_gap() {
-    for is_permanent in [false, true] {
-        let mut simulation = start_idle_cluster(600);
-        simulation.get_host_mut(COLLECTOR_NODE).has_report_log = !is_permanent;
-        simulation.inject_crash(COLLECTOR_NODE, 100);
-        simulation.run_for(3000);
-        simulation.store.outage = Some(StoreOutage::Refused);
-        (simulation.randomness.replicas.iter_mut()).for_each(|replica| replica.is_down = true);
-        assert_eq!(simulation.submit_report(COLLECTOR_NODE), UNKNOWN_OUTCOME);
-        simulation.randomness.replicas[1].is_down = false;
-        simulation.run_for(2000);
         assert_eq!(
             simulation.submit_report(COLLECTOR_NODE),
             IntakeOutcome::Accepted
         );
-    }
-}
-
-/// Elections and pauses use up the time of the waiting intakes.
-#[test]
-fn no_gap_opens_while_the_store_answers() {
-    let mut simulation = start_simulation(Scenario {
-        profile: Profile::Overlapping,
-        ..create_scenario(600, 1)
+        assert_eq!(simulation.count_unlogged_reports(), 0, "{outage:?}");
+        simulation.finish_run();
     });
-    simulation.store.max_delay_ms = 50;
-    for id in STORAGE_NODES {
-        for inject_fault in [Simulation::inject_pause, Simulation::inject_crash] {
-            inject_fault(&mut simulation, id, 1200);
-            inject_fault(&mut simulation, NodeId(id.0 % 3 + 1), 1200);
-            for _ in 0..100 {
-                simulation.run_for(50);
-                for (id, host) in &simulation.hosts {
-                    let directories = host.disk.list_directory(Path::new("backlog")).unwrap();
-                    assert!(directories.is_empty(), "node {id} has a backlog");
-                }
-            }
-        }
-    }
 }
 
 #[test]
-fn stream_returns_to_the_store_if_its_gap_cannot_commit() {
+fn write_that_hangs_delays_no_later_report() {
     let mut simulation = start_idle_cluster(600);
-    for id in STORAGE_NODES {
-        simulation.get_host_mut(id).get_job_delay_ms =
-            |queue| TIMEOUT_MS * u64::from(queue == JobQueue::Log(LogId::Metadata));
-    }
-    simulation.store.outage = Some(StoreOutage::Refused);
-    assert_eq!(simulation.submit_report(COLLECTOR_NODE), UNKNOWN_OUTCOME);
-    simulation.store.outage = None;
-    simulation.run_for(3000);
     assert_eq!(
         simulation.submit_report(COLLECTOR_NODE),
         IntakeOutcome::Accepted
     );
+    simulation.store.next_object_delay_ms = Some(9000);
+    assert_eq!(simulation.submit_report(COLLECTOR_NODE), UNKNOWN_OUTCOME);
+    for _ in 0..5 {
+        let start_ms = simulation.now_ms;
+        assert_eq!(
+            simulation.submit_report(COLLECTOR_NODE),
+            IntakeOutcome::Accepted
+        );
+        assert!(simulation.now_ms < start_ms + 200);
+    }
 }
 
-/// The restarted node cannot prove that its disk has the whole backlog.
+/// The object keeps its stream and sequence, so `read_log` finds no hole.
 #[test]
-fn backlog_survives_a_power_loss_and_its_gap_stays() {
+fn logged_report_is_committed_after_its_caller_has_timed_out() {
+    type Fault = fn(&mut Simulation);
+    let faults: [Fault; 3] = [
+        |simulation| simulation.store.next_object_delay_ms = Some(3000),
+        // The object is logged just before the deadline, which leaves no time for the commit.
+        |simulation| {
+            simulation.store.next_object_delay_ms = Some(1500);
+            for id in 1..=3 {
+                simulation.get_host_mut(NodeId(id)).get_job_delay_ms =
+                    |queue| 400 * u64::from(matches!(queue, JobQueue::Log(_)));
+            }
+        },
+        |simulation| simulation.store.outage = Some(StoreOutage::Refused),
+    ];
+    for (index, inject_fault) in faults.into_iter().enumerate() {
+        let mut simulation = start_idle_cluster(600);
+        assert_eq!(
+            simulation.submit_report(COLLECTOR_NODE),
+            IntakeOutcome::Accepted
+        );
+        inject_fault(&mut simulation);
+        assert_eq!(
+            simulation.submit_report(COLLECTOR_NODE),
+            UNKNOWN_OUTCOME,
+            "index={index}"
+        );
+        simulation.store.outage = None;
+        simulation.run_for(10_000);
+        assert_eq!(simulation.read_log().1.len(), 2, "index={index}");
+        assert_eq!(simulation.count_accepted_reports(), 2, "index={index}");
+    }
+}
+
+#[test]
+fn outage_keeps_at_most_eight_objects_of_an_epoch_in_memory() {
     let mut simulation = start_idle_cluster(600);
+    assert_eq!(
+        simulation.submit_report(COLLECTOR_NODE),
+        IntakeOutcome::Accepted
+    );
     simulation.store.outage = Some(StoreOutage::Refused);
+    for index in 0..12 {
+        let expected = if index < 8 {
+            UNKNOWN_OUTCOME
+        } else {
+            LOG_REFUSAL
+        };
+        assert_eq!(
+            simulation.submit_report(COLLECTOR_NODE),
+            expected,
+            "index={index}"
+        );
+    }
+    simulation.store.outage = None;
+    simulation.run_for(10_000);
+    assert_eq!(simulation.count_accepted_reports(), 9);
+}
+
+#[test]
+fn backlog_of_the_previous_release_is_uploaded_after_an_outage_and_a_power_loss() {
+    let mut simulation = start_idle_cluster(600);
     for _ in 0..3 {
         assert_eq!(
             simulation.submit_report(COLLECTOR_NODE),
             IntakeOutcome::Accepted
         );
     }
+    simulation.store.outage = Some(StoreOutage::Refused);
+    simulation.inject_crash(COLLECTOR_NODE, 100);
+    simulation.create_backlog(COLLECTOR_NODE);
+    simulation.run_for(10_000);
     simulation.inject_power_loss(COLLECTOR_NODE, 100);
+    assert_eq!(simulation.count_unlogged_reports(), 3);
     simulation.store.outage = None;
-    simulation.run_for(30_000);
+    simulation.run_for(10_000);
     assert_eq!(simulation.count_unlogged_reports(), 0);
     assert_eq!(simulation.count_backlog_files(), 0);
-    assert_eq!(simulation.list_log_causes(), ["report_log_gap"]);
 }
 
 #[test]
-fn backlog_that_the_disk_does_not_take_waits_in_memory_and_its_gap_closes() {
-    for inject_fault in [
-        Simulation::inject_failed_fsync,
-        Simulation::inject_full_disk,
-    ] {
-        let mut simulation = start_idle_cluster(600);
-        simulation.restart_with_budget(4);
-        simulation.run_for(3000);
-        inject_fault(&mut simulation, COLLECTOR_NODE, 20_000);
-        simulation.store.outage = Some(StoreOutage::Refused);
-        for _ in 0..5 {
-            assert_eq!(
-                simulation.submit_report(COLLECTOR_NODE),
-                IntakeOutcome::Accepted
-            );
-            simulation.run_for(1000);
-        }
-        assert_eq!(simulation.count_unlogged_reports(), 5);
-        simulation.store.outage = None;
-        simulation.wait_for_log_causes(&[]);
-        assert_eq!(simulation.count_unlogged_reports(), 0);
-    }
-}
-
-#[test]
-fn gap_is_permanent_without_space_for_the_backlog_and_the_stream_continues() {
-    let mut simulation = start_idle_cluster(600);
-    simulation.restart_with_budget(0);
-    let disk = &simulation.hosts[&COLLECTOR_NODE].disk;
-    disk.set_capacity(Some(disk.get_used_bytes() + (12 << 20)));
-    simulation.run_for(3000);
-    simulation.store.outage = Some(StoreOutage::Hung);
-    for _ in 0..5 {
-        assert_eq!(
-            simulation.submit_report(COLLECTOR_NODE),
-            IntakeOutcome::Accepted
-        );
-    }
-    assert_eq!(simulation.count_backlog_files(), 0);
-    simulation.store.outage = None;
-    simulation.run_for(30_000);
-    assert_eq!(
-        simulation.submit_report(COLLECTOR_NODE),
-        IntakeOutcome::Accepted
-    );
-    // The first report's object has waited in memory.
-    assert_eq!(simulation.count_unlogged_reports(), 4);
-    assert_eq!(simulation.list_log_causes(), ["report_log_gap"]);
-}
-
-#[test]
-fn node_without_a_log_raises_a_cause_and_records_a_gap() {
+fn node_without_a_log_raises_a_cause_and_acknowledges_nothing() {
     let mut simulation = start_idle_cluster(600);
     simulation.get_host_mut(COLLECTOR_NODE).has_report_log = false;
     simulation.inject_crash(COLLECTOR_NODE, 100);
     simulation.run_for(3000);
-    let cause = simulation.wait_for_cause(CauseCode::ReportLogMissing, TIMEOUT_MS);
+    let cause = simulation.wait_for_cause(CauseCode::ReportLogFailing, TIMEOUT_MS);
     assert_eq!(cause.nodes, [COLLECTOR_NODE]);
-    assert_eq!(simulation.list_log_causes(), ["report_log_missing"]);
+    assert_eq!(simulation.submit_report(COLLECTOR_NODE), LOG_REFUSAL);
+    simulation.get_host_mut(COLLECTOR_NODE).has_report_log = true;
+    simulation.inject_crash(COLLECTOR_NODE, 100);
+    simulation.run_for(3000);
+    simulation.wait_for_log_causes(&[]);
     assert_eq!(
         simulation.submit_report(COLLECTOR_NODE),
         IntakeOutcome::Accepted
     );
-    simulation.get_host_mut(COLLECTOR_NODE).has_report_log = true;
-    simulation.inject_crash(COLLECTOR_NODE, 100);
-    simulation.run_for(3000);
+}
+
+/// A mount can change under a running node, which has found the key before.
+#[test]
+fn node_whose_store_lacks_the_key_acknowledges_nothing() {
+    for has_found_key in [false, true] {
+        let mut simulation = start_idle_cluster(600);
+        if has_found_key {
+            assert_eq!(
+                simulation.submit_report(COLLECTOR_NODE),
+                IntakeOutcome::Accepted
+            );
+        }
+        simulation.store.misconfigured_nodes.insert(COLLECTOR_NODE);
+        for _ in 0..3 {
+            assert_ne!(
+                simulation.submit_report(COLLECTOR_NODE),
+                IntakeOutcome::Accepted
+            );
+        }
+        let cause = simulation.wait_for_cause(CauseCode::ReportLogUnreachable, TIMEOUT_MS);
+        assert_eq!(cause.nodes, [COLLECTOR_NODE]);
+        simulation.store.misconfigured_nodes.clear();
+        simulation.wait_for_log_causes(&[]);
+        assert_eq!(
+            simulation.submit_report(COLLECTOR_NODE),
+            IntakeOutcome::Accepted
+        );
+        // The object that went to the wrong store is written again before its report counts.
+        let logged_count = simulation.read_log().1.len() as u64;
+        simulation.run_for(3000);
+        assert_eq!(simulation.count_accepted_reports(), logged_count);
+    }
+}
+
+/// Node 1 leads the metadata group, so it would write the keys and a snapshot to that store.
+#[test]
+fn node_with_an_empty_store_writes_nothing_there_and_opens_no_gap() {
+    let mut simulation = start_idle_cluster(600);
+    simulation.inject_crash(NodeId(1), 100);
+    simulation.store.misconfigured_nodes.insert(NodeId(1));
+    simulation.run_for(40_000);
+    assert_eq!(simulation.submit_report(NodeId(1)), LOG_REFUSAL);
+    assert_eq!(simulation.submit_report(NodeId(2)), IntakeOutcome::Accepted);
+    let result = simulation.send_command(NodeId(1), create_recover_command(Vec::new()));
+    assert!(
+        matches!(&result, Some(Err(AdminError::Rejected(reason))) if reason.contains("only for node 1")),
+        "{result:?}"
+    );
+    assert!(simulation.store.foreign_memory.objects.is_empty());
+    assert!(!(simulation.list_log_causes()).contains(&"report_log_gap".to_owned()));
+}
+
+/// The readers assert that no count falls.
+#[test]
+fn lost_store_is_replaced_by_a_recovery_and_marks_nothing() {
+    let mut simulation = start_simulation(create_scenario(90, 1));
+    simulation.run_for(10_000);
+    simulation.store.outage = Some(StoreOutage::Refused);
+    simulation.store.memory.objects.clear();
+    for id in 1..=4 {
+        simulation.inject_crash(NodeId(id), 100);
+        simulation.run_for(5000);
+    }
+    simulation.store.outage = None;
+    simulation.run_for(10_000);
+    assert_eq!(simulation.submit_report(COLLECTOR_NODE), LOG_REFUSAL);
+    assert!(!(simulation.store.memory.objects.keys()).any(|key| key.contains('/')));
+    let command = create_recover_command(Vec::new());
+    assert_eq!(simulation.send_command(NodeId(2), command), Some(Ok(())));
     simulation.wait_for_log_causes(&["report_log_gap"]);
+    assert_eq!(
+        simulation.submit_report(COLLECTOR_NODE),
+        IntakeOutcome::Accepted
+    );
+    simulation.finish_run();
+}
+
+#[test]
+fn key_that_the_store_has_lost_is_logged_again() {
+    let mut simulation = start_idle_cluster(600);
+    (simulation.store.memory.objects).retain(|key, _| !key.starts_with("epochs/0/keys/"));
+    simulation.run_until("a report is acknowledged", 10_000, |simulation| {
+        simulation.submit_report(COLLECTOR_NODE) == IntakeOutcome::Accepted
+    });
+    let mut keys = simulation.store.memory.objects.keys();
+    assert!(keys.any(|key| key.starts_with("epochs/0/keys/")));
+}
+
+/// The new metric makes the leader write a snapshot before it looks at the store again.
+#[test]
+fn snapshot_that_follows_a_rollback_of_the_store_does_not_hide_it() {
+    let mut simulation = start_idle_cluster(600);
+    simulation.run_for(3000);
+    simulation.store.memory.objects.clear();
+    assert_eq!(simulation.register_metric("later"), Some(Ok(())));
+    simulation.wait_for_log_causes(&["report_log_gap"]);
+    assert_eq!(
+        simulation.submit_report(COLLECTOR_NODE),
+        IntakeOutcome::Accepted
+    );
+}
+
+#[test]
+fn leader_without_a_log_registers_no_metric() {
+    let mut simulation = start_idle_cluster(600);
+    for id in 1..=3 {
+        simulation.get_host_mut(NodeId(id)).has_report_log = false;
+    }
+    simulation.restart_nodes();
+    let result = simulation.register_metric("later");
+    assert!(
+        matches!(&result, Some(Err(AdminError::Rejected(reason))) if reason.contains("[report_log]")),
+        "{result:?}"
+    );
+}
+
+/// An object under another key looks the same, and its reports are in no shard.
+#[test]
+fn object_that_the_final_replay_cannot_open_marks_the_epoch() {
+    let mut simulation = start_idle_cluster(20);
+    simulation.model.is_log_complete = false;
+    assert_eq!(
+        simulation.submit_report(COLLECTOR_NODE),
+        IntakeOutcome::Accepted
+    );
+    let id = simulation.read_log().0.into_values().next().unwrap().id;
+    let object = simulation
+        .store
+        .memory
+        .objects
+        .get_mut(&id.format_key())
+        .unwrap();
+    let mut content = object.to_vec();
+    *content.last_mut().unwrap() ^= 1;
+    *object = content.into();
+    simulation.wait_for_status("epoch 0 is closed", TIMEOUT_MS, |status| {
+        status.epochs[0].state == EpochState::Closed
+    });
+    assert!(simulation.is_incomplete(EPOCH));
 }
 
 /// The other side of a fork has created the marker, so this side's metadata does not show it.
@@ -361,16 +497,13 @@ fn refused_report_is_not_logged() {
 #[test]
 fn deletion_is_confirmed_only_after_a_late_write_and_the_backlog_are_deleted() {
     let mut simulation = start_idle_cluster(10);
-    simulation.store.outage = Some(StoreOutage::Refused);
     assert_eq!(simulation.submit_report(NodeId(2)), IntakeOutcome::Accepted);
     simulation.inject_crash(NodeId(2), 15_000);
-    simulation.store.outage = None;
+    simulation.create_backlog(NodeId(2));
     simulation.run_for(2000);
-    // The writer gives this request up, and uploads the object from its backlog.
     simulation.store.next_object_delay_ms = Some(25_000);
     let late_write_ms = simulation.now_ms + 25_000;
-    assert_eq!(simulation.submit_report(NodeId(1)), IntakeOutcome::Accepted);
-    simulation.run_for(1000);
+    assert_eq!(simulation.submit_report(NodeId(1)), UNKNOWN_OUTCOME);
     assert_eq!(simulation.count_backlog_files(), 1);
     simulation.wait_for_status("the deletion is confirmed", TIMEOUT_MS, |status| {
         status.epochs[0].deletion == Deletion::Confirmed

@@ -1,7 +1,7 @@
 //! What reads and the status say after a restore, in a cluster with a report log.
 
 use asterism_cluster::{Event, JobQueue, LogId, RaftGroupId, Tuning};
-use asterism_cluster_api::{CauseCode, Deletion, EpochState, IntakeOutcome, NodeId};
+use asterism_cluster_api::{Deletion, EpochState, IntakeOutcome, NodeId};
 use asterism_protocol::Epoch;
 use asterism_shard::{ShardId, ShardResponse};
 use asterism_storage::MemoryDisk;
@@ -62,36 +62,25 @@ fn restore_all_disks(simulation: &mut Simulation, disks: Disks) {
 fn start_outage(simulation: &mut Simulation) {
     simulation.store.outage = Some(StoreOutage::Refused);
     simulation.run_for(8000);
-    simulation.wait_for_status("the log has a gap", 5000, |status| {
-        status.health.find_cause(CauseCode::ReportLogGap).is_some()
-    });
 }
 
-fn set_replicas_down(simulation: &mut Simulation, is_down: bool) {
-    (simulation.randomness.replicas.iter_mut()).for_each(|replica| replica.is_down = is_down);
-}
-
-/// Checks that each node that answers with less than `earlier_count` shows the mark, as does the close.
-fn assert_loss_is_marked(mut simulation: Simulation, earlier_count: u64) {
-    let mut lower_read_count = 0;
-    for _ in 0..200 {
+/// Checks that no node answers with less than `earlier_count`, and that every epoch ends exact.
+fn assert_nothing_is_lost(mut simulation: Simulation, earlier_count: u64) {
+    let mut read_count = 0;
+    for _ in 0..400 {
         simulation.run_for(50);
-        let Some(process) = simulation.select_ready_process() else {
-            continue;
-        };
-        if let Some(count) = read_report_count(&mut simulation, process)
-            && count < earlier_count
+        if let Some(process) = simulation.select_ready_process()
+            && let Some(count) = read_report_count(&mut simulation, process)
         {
-            lower_read_count += 1;
+            read_count += 1;
             assert!(
-                simulation.get_process_mut(process).unwrap().view.epochs[&EPOCH].is_incomplete,
-                "a count has fallen in an unmarked epoch, from {earlier_count} to {count}"
+                count >= earlier_count,
+                "a count has fallen from {earlier_count} to {count}"
             );
         }
     }
-    assert!(lower_read_count > 0);
-    wait_for_close(&mut simulation);
-    assert!(simulation.is_incomplete(EPOCH));
+    assert!(read_count > 0);
+    finish_without_loss(simulation);
 }
 
 fn wait_for_close(simulation: &mut Simulation) {
@@ -101,108 +90,54 @@ fn wait_for_close(simulation: &mut Simulation) {
 }
 
 /// Restores all nodes at the end of an outage of the store, from copies that are taken before the
-/// outage or, if `do_copies_have_gap`, during it. Those need no randomness replica.
-fn restore_all_nodes_during_gap(do_copies_have_gap: bool) {
-    [FileCopy, MountedSnapshot]
+/// outage or during it. No randomness replica is needed for that.
+#[test]
+fn copies_from_before_or_within_an_outage_show_no_lower_count_and_no_mark() {
+    let cases = [
+        (FileCopy, false),
+        (FileCopy, true),
+        (MountedSnapshot, false),
+        (MountedSnapshot, true),
+    ];
+    cases
         .into_par_iter()
-        .for_each(|method| {
+        .for_each(|(method, is_copied_in_outage)| {
             let mut simulation = start_without_readers(create_outage_scenario(60));
             simulation.run_for(5000);
             let mut old_disks = copy_all_disks(&simulation, method);
+            simulation.run_for(3000);
             start_outage(&mut simulation);
-            if do_copies_have_gap {
+            if is_copied_in_outage {
                 old_disks = copy_all_disks(&simulation, method);
             }
             simulation.run_for(8000);
             let process = simulation.select_ready_process().unwrap();
             let report_count = read_report_count(&mut simulation, process).unwrap();
             simulation.store.outage = None;
+            simulation.randomness.replicas[0].is_down = true;
             restore_all_disks(&mut simulation, old_disks);
-            if do_copies_have_gap {
-                simulation.randomness.gaps.clear();
-            }
-            assert_loss_is_marked(simulation, report_count);
+            assert_nothing_is_lost(simulation, report_count);
         });
 }
 
 #[test]
-fn copies_from_within_a_gap_show_the_mark_before_any_lower_count() {
-    restore_all_nodes_during_gap(true);
-}
-
-#[test]
-fn copies_from_before_a_gap_show_the_mark_before_any_lower_count() {
-    restore_all_nodes_during_gap(false);
-}
-
-/// Only replica 0 hears of the gap, and it is down when all nodes return from earlier copies.
-fn restore_without_the_replica_of_a_gap(epoch_length_s: u64) -> (Simulation, u64) {
-    let mut simulation = start_without_readers(create_outage_scenario(epoch_length_s));
-    simulation.run_for(5000);
-    let old_disks = copy_all_disks(&simulation, MountedSnapshot);
-    simulation.randomness.replicas[1].is_down = true;
-    start_outage(&mut simulation);
-    let process = simulation.select_ready_process().unwrap();
-    let report_count = read_report_count(&mut simulation, process).unwrap();
-    simulation.stop_faults();
-    simulation.randomness.replicas[0].is_down = true;
-    restore_all_disks(&mut simulation, old_disks);
-    simulation.store.outage = None;
-    simulation.randomness.replicas[1].is_down = false;
-    (simulation, report_count)
-}
-
-/// Checks that epoch 0 can be neither read nor closed for `duration_ms`, and that `status` says why.
-fn assert_epoch_waits(simulation: &mut Simulation, duration_ms: u64) {
-    let end_ms = simulation.now_ms + duration_ms;
-    while simulation.now_ms < end_ms {
-        simulation.run_for(500);
-        if let Some(process) = simulation.select_ready_process() {
-            assert_eq!(read_report_count(simulation, process), None);
-        }
-    }
-    let status = simulation.fetch_status().unwrap();
-    let cause = status.health.find_cause(CauseCode::WitnessMissing).unwrap();
-    assert!(cause.epochs.contains(&EPOCH) && !status.epochs[0].is_incomplete);
-}
-
-#[test]
-fn reads_and_the_close_wait_for_the_only_replica_that_has_a_gap() {
-    let (mut simulation, report_count) = restore_without_the_replica_of_a_gap(30);
-    assert_epoch_waits(&mut simulation, 40_000);
-    set_replicas_down(&mut simulation, false);
-    assert_loss_is_marked(simulation, report_count);
-}
-
-#[test]
-fn epoch_is_marked_if_the_only_replica_that_has_its_gap_stays_down() {
-    let (mut simulation, report_count) = restore_without_the_replica_of_a_gap(450);
-    let timeout_ms = simulation.now_ms + 480_000;
-    assert_epoch_waits(&mut simulation, 460_000);
-    simulation.run_for(timeout_ms - 2000 - simulation.now_ms);
-    assert_loss_is_marked(simulation, report_count);
-}
-
-#[test]
-fn mark_of_a_restart_without_a_replica_ends_when_that_returns() {
+fn restart_without_a_randomness_replica_delays_no_read_and_marks_nothing() {
     let mut simulation = start_idle_cluster(3600);
     assert_eq!(simulation.submit_report(NODES[0]), IntakeOutcome::Accepted);
     simulation.randomness.replicas[0].is_down = true;
     simulation.restart_nodes();
-    simulation.run_for(RESTART_TIMEOUT_MS);
-    assert_eq!(simulation.submit_report(NODES[0]), IntakeOutcome::Accepted);
-    simulation.run_for(470_000);
-    let process = simulation.select_ready_process().unwrap();
-    assert!(read_report_count(&mut simulation, process).is_some());
-    assert!(simulation.is_incomplete(EPOCH));
-    set_replicas_down(&mut simulation, false);
-    simulation.run_for(3000);
-    assert!(!simulation.is_incomplete(EPOCH));
+    for delay_ms in [RESTART_TIMEOUT_MS, 490_000] {
+        simulation.run_for(delay_ms);
+        assert_eq!(simulation.submit_report(NODES[0]), IntakeOutcome::Accepted);
+        let process = simulation.select_ready_process().unwrap();
+        assert!(read_report_count(&mut simulation, process).is_some());
+        assert!(!simulation.is_incomplete(EPOCH));
+    }
 }
 
 /// The readers assert that the reveals stay on time.
 #[test]
-fn outage_and_single_restarts_without_a_replica_stop_nothing() {
+fn outage_and_single_restarts_without_a_replica_stop_no_read() {
     let mut simulation = start_simulation(create_scenario(100, 2));
     simulation.randomness.replicas[0].is_down = true;
     simulation.store.outage = Some(StoreOutage::Hung);
@@ -214,13 +149,12 @@ fn outage_and_single_restarts_without_a_replica_stop_nothing() {
     finish_without_loss(simulation);
 }
 
-/// Node 3 misses the outage, and only replica 0 hears of its gap.
+/// Node 3 misses the last reports and the outage.
 #[test]
-fn old_disk_does_not_vote_while_the_replica_that_has_a_gap_is_down() {
+fn old_disk_does_not_vote_after_an_outage_while_its_witness_is_down() {
     let mut simulation = start_simulation(create_outage_scenario(60));
     simulation.run_for(5000);
-    simulation.store.outage = Some(StoreOutage::Refused);
-    simulation.randomness.replicas[1].is_down = true;
+    simulation.schedule_event(3000, |own| own.store.outage = Some(StoreOutage::Refused));
     simulation.inject_restore(Restore {
         node: NODES[1],
         method: MountedSnapshot,
@@ -230,40 +164,30 @@ fn old_disk_does_not_vote_while_the_replica_that_has_a_gap_is_down() {
     });
     simulation.run_for(8000);
     simulation.store.outage = None;
-    simulation.randomness.replicas[0].is_down = true;
-    simulation.randomness.replicas[1].is_down = false;
     simulation.run_for(30_000);
-    set_replicas_down(&mut simulation, false);
     simulation.stop_faults();
     simulation.verify_final_state();
     simulation.check_repair_count(NODES[0]);
 }
 
-/// The copies have the key of epoch 1, and skip epoch 2. The outage goes on after the restore.
+/// The copies have the key of epoch 1, and the log lacks that of epoch 2. The outage goes on after the restore.
 #[test]
-fn copies_from_before_a_gap_mark_each_epoch_of_the_outage() {
+fn copies_from_before_an_outage_of_several_epochs_mark_none() {
     let mut simulation = start_without_readers(create_outage_scenario(15));
     simulation.run_for(3000);
     let old_disks = copy_all_disks(&simulation, MountedSnapshot);
     start_outage(&mut simulation);
     let end_ms = simulation.scenario.schedule.start_ms(Epoch::new(3)) + 5000;
     simulation.run_for(end_ms - simulation.now_ms);
-    // It closes without result files.
-    simulation.model.closed_epochs.insert(Epoch::new(2));
     restore_all_disks(&mut simulation, old_disks);
     simulation.run_for(20_000);
     simulation.store.outage = None;
     simulation.run_for(10_000);
-    for epoch in EPOCH.iterate_through(Epoch::new(3)) {
-        assert!(
-            simulation.is_incomplete(epoch),
-            "epoch {epoch} is not marked"
-        );
-    }
+    finish_without_loss(simulation);
 }
 
 #[test]
-fn loss_of_all_disks_during_a_gap_is_marked_without_relays() {
+fn loss_of_all_disks_during_an_outage_loses_nothing() {
     let mut simulation = start_without_readers(create_outage_scenario(60));
     simulation.run_for(5000);
     start_outage(&mut simulation);
@@ -272,14 +196,13 @@ fn loss_of_all_disks_during_a_gap_is_marked_without_relays() {
     }
     simulation.store.outage = None;
     simulation.run_outage();
-    simulation.run_recovery(NODES[0], &[]);
-    wait_for_close(&mut simulation);
-    assert!(simulation.is_incomplete(EPOCH));
+    let command = create_recover_command(Vec::new());
+    assert_eq!(simulation.send_command(NODES[0], command), Some(Ok(())));
+    finish_without_loss(simulation);
 }
 
-/// The replicas still have the gap, which the store's snapshot shows as closed.
 #[test]
-fn copies_from_before_a_gap_that_has_closed_lose_nothing() {
+fn copies_that_start_during_a_second_outage_lose_nothing() {
     let mut simulation = start_simulation(create_outage_scenario(60));
     simulation.run_for(5000);
     let old_disks = copy_all_disks(&simulation, FileCopy);
@@ -294,27 +217,29 @@ fn copies_from_before_a_gap_that_has_closed_lose_nothing() {
     finish_without_loss(simulation);
 }
 
-/// Only node 4 takes reports, and outlives the restart.
+/// Nothing can show that the disks are current if the log has a gap. An outage causes none.
 #[test]
-fn mark_of_a_restarted_majority_ends_when_the_writer_closes_its_gap() {
-    let mut simulation = start_idle_cluster(60);
-    simulation.store.outage = Some(StoreOutage::Refused);
+fn restart_of_a_majority_marks_the_epoch_only_if_its_log_has_a_gap() {
+    let mut simulation = start_idle_cluster(90);
     assert_eq!(simulation.submit_report(NODES[3]), IntakeOutcome::Accepted);
-    for id in &NODES[..3] {
-        simulation.inject_crash(*id, 100);
-    }
-    simulation.run_for(RESTART_TIMEOUT_MS);
-    assert!(simulation.is_incomplete(EPOCH));
+    let restart_majority = |simulation: &mut Simulation| {
+        for id in &NODES[..3] {
+            simulation.inject_crash(*id, 100);
+        }
+        simulation.run_for(RESTART_TIMEOUT_MS);
+    };
+    simulation.store.outage = Some(StoreOutage::Refused);
+    restart_majority(&mut simulation);
     simulation.store.outage = None;
     simulation.run_for(10_000);
     assert!(!simulation.is_incomplete(EPOCH));
-    // A later gap does not bring the mark back, and neither does the restart of one node.
-    simulation.store.outage = Some(StoreOutage::Refused);
-    assert_eq!(simulation.submit_report(NODES[0]), IntakeOutcome::Accepted);
+    simulation.roll_back_store();
     simulation.inject_crash(NODES[0], 100);
-    simulation.store.outage = None;
-    wait_for_close(&mut simulation);
+    simulation.run_for(RESTART_TIMEOUT_MS);
     assert!(!simulation.is_incomplete(EPOCH));
+    restart_majority(&mut simulation);
+    wait_for_close(&mut simulation);
+    assert!(simulation.is_incomplete(EPOCH));
 }
 
 /// All nodes restart, and the replicas of node 2 start only after a gap has opened.
@@ -332,7 +257,7 @@ fn gap_that_opens_after_a_restart_marks_nothing() {
     }
     simulation.run_for(8000);
     simulation.get_host_mut(NODES[1]).get_job_delay_ms = |_| 0;
-    simulation.store.outage = Some(StoreOutage::Refused);
+    simulation.roll_back_store();
     assert_eq!(simulation.submit_report(NODES[3]), IntakeOutcome::Accepted);
     simulation.run_for(RESTART_TIMEOUT_MS);
     assert!(!simulation.is_incomplete(EPOCH));
@@ -350,7 +275,7 @@ fn node_that_finishes_a_common_restart_late_marks_nothing() {
     simulation.run_for(800);
     simulation.inject_pause(NODES[1], 14_000);
     simulation.run_for(10_000);
-    simulation.store.outage = Some(StoreOutage::Refused);
+    simulation.roll_back_store();
     assert_eq!(simulation.submit_report(NODES[3]), IntakeOutcome::Accepted);
     simulation.run_for(RESTART_TIMEOUT_MS);
     assert!(!simulation.is_incomplete(EPOCH));
@@ -358,7 +283,7 @@ fn node_that_finishes_a_common_restart_late_marks_nothing() {
 
 /// The witness is lost, and the store is down until the epoch has ended.
 #[test]
-fn unverified_vote_marks_its_epoch_if_the_store_returns_empty_after_its_end() {
+fn unverified_vote_marks_its_epoch_if_the_store_returns_without_its_reports_after_its_end() {
     let mut simulation = start_idle_cluster(520);
     simulation.inject_crash(NODES[2], 8100);
     simulation.run_for(5000);
@@ -374,12 +299,12 @@ fn unverified_vote_marks_its_epoch_if_the_store_returns_empty_after_its_end() {
     }
     simulation.replace_disk(NODES[1], old_disk, 100);
     simulation.run_for(540_000);
-    assert_eq!(
+    assert_ne!(
         simulation.fetch_status().unwrap().epochs[0].state,
-        EpochState::Closing
+        EpochState::Open
     );
-    simulation.store.memory.objects.clear();
     simulation.store.outage = None;
+    simulation.roll_back_store();
     wait_for_close(&mut simulation);
     assert!(simulation.is_incomplete(EPOCH));
 }
@@ -419,8 +344,9 @@ fn moved_directories_vote_beside_an_erased_witness_in_an_ended_epoch_with_a_gap(
         ..create_outage_scenario(20)
     });
     simulation.run_for(2000);
-    simulation.store.outage = Some(StoreOutage::Refused);
-    simulation.run_for(5000);
+    simulation.roll_back_store();
+    // This keeps the epoch from closing.
+    simulation.schedule_event(4000, |own| own.store.outage = Some(StoreOutage::Refused));
     // Node 3 falls behind in the shards, and node 2 rejoins only the metadata group.
     for id in [NODES[2], NODES[1]] {
         simulation.get_host_mut(id).get_job_delay_ms = |queue| match queue {

@@ -201,6 +201,11 @@ fn restore_loses_nothing_whenever_the_witness_returns_in_time() {
                 has_report_log,
                 ..create_outage_scenario(12)
             });
+            // The second object has the position of the first report, so the log shows the rollback.
+            // `restore_that_lacks_only_the_last_objects_loses_nothing` has the other case.
+            for delay_ms in [5010, 5150].into_iter().filter(|_| has_report_log) {
+                simulation.schedule_event(delay_ms, |own| own.send_report(WITNESS));
+            }
             restore_old_copy(&mut simulation, case);
             simulation.run_for(case.2 + 10_000);
             finish_without_loss(simulation);

@@ -9,10 +9,7 @@ mod restore;
 mod stop_check;
 mod store;
 
-use std::collections::BTreeSet;
-
 use asterism_cluster_api::NodeId;
-use asterism_protocol::Epoch;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
@@ -69,16 +66,6 @@ pub(crate) struct Faults {
     pub damaged_nodes: Vec<NodeId>,
     /// True once an old disk may have voted, which is an incident even if nothing is lost.
     pub may_have_forked: bool,
-    /// True once a node has lost data after another has discarded intact replicas because of a fork.
-    may_have_lost_majority: bool,
-    /// The epochs that had started when the operator recovered that majority.
-    pub missed_epochs: BTreeSet<Epoch>,
-    /// The nodes that have discarded any data.
-    repaired_nodes: BTreeSet<NodeId>,
-    /// The epochs whose report log may have a gap.
-    pub gap_epochs: BTreeSet<Epoch>,
-    /// Those of them in which a majority of a group may have restarted together afterwards.
-    pub restart_epochs: BTreeSet<Epoch>,
     is_replacing: bool,
     active_count: usize,
     pub has_stopped: bool,
@@ -91,11 +78,6 @@ impl Faults {
             has_hidden_damage: false,
             damaged_nodes: Vec::new(),
             may_have_forked: false,
-            may_have_lost_majority: false,
-            missed_epochs: BTreeSet::new(),
-            repaired_nodes: BTreeSet::new(),
-            gap_epochs: BTreeSet::new(),
-            restart_epochs: BTreeSet::new(),
             is_replacing: false,
             active_count: 0,
             has_stopped: false,
@@ -223,13 +205,7 @@ impl Simulation {
     }
 
     fn record_damage(&mut self, id: NodeId) {
-        for other in Vec::from_iter(self.hosts.keys().copied()) {
-            self.check_repair_count(other);
-        }
-        self.faults.may_have_lost_majority |= self.faults.may_have_forked
-            && (self.faults.repaired_nodes.iter()).any(|&other| other != id);
         self.faults.damaged_nodes.push(id);
-        self.record_restart_epochs();
     }
 
     pub fn get_host_mut(&mut self, id: NodeId) -> &mut Host {
@@ -237,7 +213,7 @@ impl Simulation {
     }
 
     /// Asserts that node `id` has not discarded data that was intact.
-    pub fn check_repair_count(&mut self, id: NodeId) {
+    pub fn check_repair_count(&self, id: NodeId) {
         let repair_count = self.hosts[&id]
             .process
             .as_ref()
@@ -246,6 +222,5 @@ impl Simulation {
             repair_count == 0 || self.faults.damaged_nodes.contains(&id),
             "node {id} discarded intact data"
         );
-        (self.faults.repaired_nodes).extend((repair_count > 0).then_some(id));
     }
 }

@@ -41,7 +41,6 @@ impl Simulation {
     fn stop_process(&mut self, id: NodeId, duration_ms: u64) {
         self.check_repair_count(id);
         self.get_host_mut(id).process = None;
-        self.record_restart_epochs();
         self.schedule_step(id, duration_ms, move |simulation| simulation.start_node(id));
     }
 }

@@ -47,25 +47,6 @@ impl Simulation {
         self.apply_recovery_remedies();
     }
 
-    /// A witness that leaves a fork of the metadata discards its replicas. If the old disk is lost again
-    /// before their rebuild, the operator must run `recover`, which must lose nothing.
-    pub fn recover_after_fork(&mut self, timeout_ms: u64) {
-        let deadline_ms = self.now_ms + timeout_ms;
-        while self.faults.may_have_lost_majority && self.select_ready_process().is_none() {
-            if self.now_ms >= deadline_ms {
-                *(self.summary.fault_counts.entry("recovery after a fork")).or_default() += 1;
-                let start_ms = self.now_ms - self.get_log_time_ms();
-                self.faults.missed_epochs = self
-                    .scenario
-                    .iterate_epochs(start_ms..=self.now_ms)
-                    .collect();
-                let id = *self.hosts.keys().next().expect("there is a node");
-                return self.run_recovery(id, &[]);
-            }
-            self.run_for(500);
-        }
-    }
-
     /// Repeats lost removals, and gives up result files that no log has, for the rest of the run.
     fn apply_recovery_remedies(&mut self) {
         self.schedule_event(OUTAGE_MS, Self::apply_recovery_remedies);

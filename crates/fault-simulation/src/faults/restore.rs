@@ -58,6 +58,8 @@ impl Simulation {
                 simulation.inject_crash(id, 100 + restore.witness_delay_ms);
             }
             simulation.replace_disk(restore.node, disk, 100);
+            // Every collector has stopped, so their common cache must not keep the rows of a lost branch.
+            simulation.workload.revealed_keys.clear();
         });
     }
 

@@ -49,10 +49,7 @@ impl Simulation {
         match self.scenario.get_data_loss() {
             Some(DataLoss::RelayDisks) => true,
             Some(DataLoss::NodeMajority) if !self.model.is_log_complete => true,
-            _ => {
-                self.relays.faults.undecidable_epochs.contains(&epoch)
-                    || self.is_unverifiable(epoch)
-            }
+            _ => self.relays.faults.undecidable_epochs.contains(&epoch),
         }
     }
 
@@ -70,6 +67,7 @@ impl Simulation {
         ];
         if (self.get_profiles().into_iter().zip(are_healthy))
             .any(|(profile, is_healthy)| profile == Profile::Overlapping && !is_healthy)
+            || self.store.outage.is_some()
         {
             self.relays.overlap_times_ms.push(self.now_ms);
         }
@@ -193,8 +191,8 @@ impl Simulation {
         }
     }
 
-    /// The readers check the rest of P3, from the commit to the reveal. Overlapping faults
-    /// postpone a deadline until they have ended.
+    /// The readers check the rest of P3, from the commit to the reveal. Overlapping faults, and an
+    /// outage of the report log's store, postpone a deadline until they have ended.
     fn check_delays(&self) {
         let margin_ms = match self.get_profiles() {
             [Profile::Healthy, Profile::Healthy] => HEALTHY_DELIVERY_MARGIN_MS,

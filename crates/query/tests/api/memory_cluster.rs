@@ -340,11 +340,5 @@ impl Cluster for MemoryCluster {
         None
     }
 
-    async fn create_gap_request(&self) -> Option<GapRequest> {
-        None
-    }
-
-    fn report_gap_answers(&self, _: GapAnswers) {}
-
     fn report_randomness(&self, _: Vec<Option<asterism_protocol::KeysDocument>>) {}
 }

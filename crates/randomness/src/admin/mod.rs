@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 pub use self::client::AdminClient;
 pub(crate) use self::handler::AdminApi;
 pub(crate) use self::peers::Peers;
+pub use self::secret::derive_forwarding_token;
 pub(crate) use self::secret::{ReplicaSecret, WatchedSecret};
-pub use self::secret::{derive_forwarding_token, derive_gap_token};
 use crate::replica::{ChainId, PeerUpdate};
 
 /// A recorded request can be replayed, and read by whoever obtains the replica secret later. So

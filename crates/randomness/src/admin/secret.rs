@@ -17,12 +17,6 @@ pub fn derive_forwarding_token(secret_path: &Path) -> crate::Result<Zeroizing<St
     Ok(ReplicaSecret::load(secret_path)?.derive_forwarding_token())
 }
 
-/// Returns the bearer token with which a collector stores gaps although strangers have filled the
-/// slots of the service whose `replica.key` is at `secret_path`. It permits nothing else.
-pub fn derive_gap_token(secret_path: &Path) -> crate::Result<Zeroizing<String>> {
-    Ok(ReplicaSecret::load(secret_path)?.derive_gap_token())
-}
-
 /// The current content of `replica.key`, or `None` while the file is unreadable or invalid.
 pub(crate) type WatchedSecret = watch::Receiver<Option<ReplicaSecret>>;
 
@@ -41,15 +35,7 @@ impl ReplicaSecret {
     }
 
     pub fn derive_forwarding_token(&self) -> Zeroizing<String> {
-        self.derive_token("asterism forwarding token")
-    }
-
-    pub fn derive_gap_token(&self) -> Zeroizing<String> {
-        self.derive_token("asterism gap token")
-    }
-
-    fn derive_token(&self, label: &str) -> Zeroizing<String> {
-        let hasher = Sha512::new_with_prefix(label);
+        let hasher = Sha512::new_with_prefix("asterism forwarding token");
         let digest = hasher.chain_update(self.0.as_slice()).finalize();
         Zeroizing::new(hex::encode(&digest[..32]))
     }

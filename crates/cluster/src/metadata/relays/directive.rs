@@ -41,6 +41,7 @@ impl Metadata {
         // The close of any other epoch does not wait for a silent relay.
         let known_keys = self.iterate_open_keys().filter(|(epoch, _)| {
             record.is_none_or(|record| !record.is_silent || record.stored_epochs.contains(epoch))
+                && (self.epochs.contains_key(epoch) || !self.facts.unlogged_keys.contains(epoch))
         });
         let open_epochs = known_keys.map(|(epoch, hash_key)| {
             let key = get_envelope_key(hash_key);

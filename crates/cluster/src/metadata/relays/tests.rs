@@ -426,6 +426,7 @@ fn recovery_marks_an_epoch_whose_lost_close_may_not_have_waited_for_the_relays()
         }));
         fixture.recover_metadata(Some(NodeSurvey {
             unreadable_epochs: Default::default(),
+            is_store_empty: None,
             disk_id: DiskId::INITIAL,
             unix_ms: CLOSE_S * 1000,
             metadata: None,
