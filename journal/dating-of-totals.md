@@ -56,6 +56,18 @@ A new client whose clock steps forward before its first session drops its first 
 
 A restarted relay also replaces a stored slot at once if that slot has ended. It had served it for a further slot's duration.
 
+## Regressions
+
+An independent, model-run test of the first version found three:
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A page of 4e64663c that shared the store published 5 for a total of 12 | A stored total had the label of its last amount, which only the new client encoded again | The label is stored whenever it fits |
+| Two processes that added across an epoch's start dropped both periods | A call read the clock before it waited for the store, so the bins were out of order, as with a wrong clock | A TypeScript call has the time of its transaction. In both cores, a call up to 300 s before the previous one takes that one's time. |
+| After an opt-in without a pass, Rust dropped the period of the next run | Only a poll noted the end of the opt-out | `Client::enable` notes it |
+
+Their tests are "a stored total has the values that a page of release 0.4.0 would report", "a call that waits for the store across an epoch's start drops no period", and the last two scenarios of `periods.json`.
+
 ## Tests
 
 - `clients/scenarios/periods.json`, and the scenarios of the opt-out and the lost state in `aggregation.json`, which expected the partial total before.

@@ -58,7 +58,7 @@ export interface Total {
   binId?: number;
   /** An earlier release has this instead of `binId`: the time of the first call and the epoch pinned then. */
   unconfirmed?: { startMs: number; pinnedEpoch?: number };
-  /** The values of the report. The last one of a count or a sum is set from `number` when it is read. */
+  /** The values of the report. The last one of a count or a sum encodes `number`, if that fits. */
   values: string[];
   /** The count, the sum or the maximum. */
   number: number;

@@ -125,7 +125,7 @@ export class StoredState {
             call.entryIds.push(state.pushMeasurement(metric, values, call.nowMs));
           continue;
         }
-        const update = state.totals.updateTotal(recording, call.nowMs);
+        const update = state.totals.updateTotal(recording);
         if (update) call.updates.push(update);
       }
     } catch (error) {

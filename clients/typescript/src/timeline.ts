@@ -23,8 +23,11 @@ export class Timeline {
 
   /** Returns the bin that a call at `nowMs` would have if it were the first one in it. */
   createBin(nowMs: number, minEpoch: number | undefined, origin?: ClockOrigin): Bin {
-    const id = 1 + (this.data.bins.at(-1)?.id ?? 0);
-    return { id, firstMs: nowMs, lastMs: nowMs, minEpoch, origin };
+    const { id = 0, lastMs = nowMs } = this.data.bins.at(-1) ?? {};
+    // Calls around a small correction of the clock can be out of order across an epoch's start.
+    const timeMs =
+      lastMs - nowMs <= getToleranceMs(this.schedule) ? Math.max(nowMs, lastMs) : nowMs;
+    return { id: id + 1, firstMs: timeMs, lastMs: timeMs, minEpoch, origin };
   }
 
   /**

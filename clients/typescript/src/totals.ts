@@ -73,19 +73,26 @@ export class Totals {
     return this.config.schedules.some(needsReading) || this.listDue(nowMs).length > 0;
   }
 
-  /** Applies a call of `add` or `set`. Returns `undefined` if that changes nothing. */
-  updateTotal({ metric, values, number = 0 }: Recording, nowMs: number): TotalUpdate | undefined {
+  /**
+   * Applies a call of `add` or `set`. Returns `undefined` if that changes nothing. The call has the time
+   * of its transaction, so that the calls of all pages are in order.
+   */
+  updateTotal({ metric, values, number = 0 }: Recording): TotalUpdate | undefined {
     const { numbering } = findSchedule(this.config.schedules, metric);
     const [timeline, updateId] = [this.getTimeline(numbering), bytesToHex(randomBytes(6))];
     const minEpoch = this.getPinnedEpoch(numbering);
-    const created = timeline.createBin(nowMs, minEpoch, this.config.readClockOrigin());
+    const created = timeline.createBin(
+      this.config.readUnixMs(),
+      minEpoch,
+      this.config.readClockOrigin(),
+    );
     const later: Total = {
       id: updateId,
       updateId,
       metricId: metric.id,
       metricName: metric.name,
       numbering,
-      epoch: timeline.estimateEpoch(nowMs, minEpoch),
+      epoch: timeline.estimateEpoch(created.lastMs, minEpoch),
       values,
       number,
       hasOnDrop: this.config.hasOnDrop || undefined,
@@ -258,11 +265,7 @@ export class Totals {
 
   private encodeIfValid(total: Total): Total | undefined {
     const metric = this.findMetric(total);
-    try {
-      return metric && encodeTotal(metric, total);
-    } catch {
-      return undefined;
-    }
+    return metric && tryEncodeTotal(metric, total);
   }
 
   private replaceTotal(total: Total, replacement: Total | undefined): void {
@@ -329,12 +332,14 @@ function isSummed({ aggregate }: Metric): boolean {
 function mergeTotals(metric: Metric, earlier: Total, later: Total): Total {
   const isKept = metric.aggregate === "max" && later.number <= earlier.number;
   const { values, number } = isKept ? earlier : later;
-  return {
+  const merged = {
     ...earlier,
     values,
     number: isSummed(metric) ? clampTotal(earlier.number + later.number) : number,
     hasOnDrop: earlier.hasOnDrop ?? later.hasOnDrop,
   };
+  // A page of an earlier release reports `values` as they are. A part need not fit if its total does.
+  return tryEncodeTotal(metric, merged) ?? merged;
 }
 
 /** Whether `later` would leave `earlier` as it is. */
@@ -342,6 +347,14 @@ function absorbsTotal(metric: Metric, earlier: Total, later: Total): boolean {
   const formatContent = ({ values, number, hasOnDrop }: Total) =>
     JSON.stringify([isSummed(metric) ? values.slice(0, -1) : values, number, hasOnDrop]);
   return formatContent(mergeTotals(metric, earlier, later)) === formatContent(earlier);
+}
+
+function tryEncodeTotal(metric: Metric, total: Total): Total | undefined {
+  try {
+    return encodeTotal(metric, total);
+  } catch {
+    return undefined;
+  }
 }
 
 /** Sets the last value of a count or a sum. Throws if the number does not fit in the attribute. */

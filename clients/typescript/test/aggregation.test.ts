@@ -1,6 +1,7 @@
 /** What the shared scenarios cannot show of totals: tabs, failed writes, the test mode and a real cluster. */
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { readFile } from "node:fs/promises";
 import { test } from "node:test";
 import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
@@ -150,6 +151,38 @@ test("the calls of many slots after a session take two bins", async () => {
     mock.trueMs += DAY_MS / 24;
   }
   assert.deepEqual([mock.state?.match(/"binId"/g)?.length, await listValues(client)], [2, ["12"]]);
+});
+
+test("a stored total has the values that a page of release 0.4.0 would report", async () => {
+  const mock = Object.assign(new Mock(), { registeredMetrics: metrics });
+  const client = await mock.openClient({ metrics });
+  for (const amount of [3, 4, 5]) await client.add("searches", [], amount);
+  await client.processPending();
+  assert.match(mock.state ?? "", /"values":\["12"\],"number":12/);
+});
+
+test("a call that waits for the store across an epoch's start drops no period", async () => {
+  const mock = Object.assign(new Mock(), { registeredMetrics: metrics });
+  let delay: Promise<unknown> = Promise.resolve();
+  const store: StateStore = {
+    readState: () => mock.readState(),
+    updateState: (transform) => delay.then(() => mock.updateState(transform)),
+  };
+  const [first, second] = [
+    await mock.openClient({ metrics, store }),
+    await mock.openClient({ metrics }),
+  ];
+  await second.add("searches", [], 3);
+  const release = new AbortController();
+  delay = once(release.signal, "abort");
+  const waitingCall = first.add("searches", [], 1);
+  mock.trueMs += 7 * DAY_MS;
+  await second.add("searches", [], 4);
+  release.abort();
+  await waitingCall;
+  await mock.drainClient(second);
+  assert.deepEqual([await listValues(second), mock.drops], [["5"], []]);
+  assert.ok(mock.isReportOf(mock.reports[0], SEARCHES, ["3"]));
 });
 
 test("a page whose clock has jumped ahead does not expire the total of another page", async () => {

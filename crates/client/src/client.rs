@@ -212,7 +212,7 @@ impl Client {
     /// Returns [`ClientError::QueuedCall`] once if any was refused since the previous `save`. The others
     /// are saved then.
     pub fn save(&self) -> Result<()> {
-        let result = self.save_update(|_| {});
+        let result = self.save_update(|_, _| {});
         self.refused_calls.report_errors();
         result.and_then(|()| self.refused_calls.take_result())
     }
@@ -223,12 +223,12 @@ impl Client {
     /// Use it for an opt-out. Deleting the store instead would make the user a second client.
     /// After an error this process still collects nothing, and retries the write.
     pub fn disable(&self) -> Result<()> {
-        self.save_update(ClientCore::disable)
+        self.save_update(|core, _| core.disable())
     }
 
     /// Resumes collection. If the client had a secret in this epoch, measurements wait for the next.
     pub fn enable(&self) -> Result<()> {
-        self.save_update(ClientCore::enable)
+        self.save_update(ClientCore::enable_at)
     }
 
     /// Returns whether collection is enabled, as it is in a new store.
@@ -312,9 +312,9 @@ impl Client {
     }
 
     /// Saves the state after `update`. The writer repeats a save that fails.
-    fn save_update(&self, update: impl FnOnce(&mut ClientCore)) -> Result<()> {
+    fn save_update(&self, update: impl FnOnce(&mut ClientCore, u64)) -> Result<()> {
         let result = self.update_core(|stored, now_ms| {
-            update(&mut stored.core);
+            update(&mut stored.core, now_ms);
             stored.save_changes(now_ms)
         });
         result.inspect_err(|_| {

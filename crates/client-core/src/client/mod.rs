@@ -276,6 +276,13 @@ impl ClientCore {
         self.timers.cancel_save_delay();
     }
 
+    /// Like [`Self::enable`], for an application that may exit before its next poll. That poll would
+    /// otherwise date the end of the opt-out, and could cost a later period its totals.
+    pub fn enable_at(&mut self, now_ms: u64) {
+        self.enable();
+        self.observe_gap_end(now_ms);
+    }
+
     /// Returns whether collection is enabled, as it is in a new store.
     pub fn is_enabled(&self) -> bool {
         self.state.is_enabled
@@ -292,9 +299,7 @@ impl ClientCore {
         let mut request = None;
         if self.state.is_enabled && self.saving_state.is_none() {
             (self.state).expire_inactive_partitions(now_ms, &mut self.drops);
-            for partition in self.state.iterate_partitions_mut() {
-                partition.observe_gap_end(&self.config.metrics, now_ms);
-            }
+            self.observe_gap_end(now_ms);
             // Planning applies the transitions that are due. Planning again changes nothing further.
             request = if self.config.has_relays() {
                 self.plan_session_request(now_ms)
@@ -413,6 +418,12 @@ impl ClientCore {
         match destination.service {
             Service::Collector => self.collector.select_next_url(destination.index),
             Service::Randomness => self.randomness.select_next_url(destination.index),
+        }
+    }
+
+    fn observe_gap_end(&mut self, now_ms: u64) {
+        for partition in self.state.iterate_partitions_mut() {
+            partition.observe_gap_end(&self.config.metrics, now_ms);
         }
     }
 

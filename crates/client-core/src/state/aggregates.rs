@@ -82,6 +82,12 @@ impl Partition {
             values: recording.values.into(),
             number: recording.number,
         };
+        // Calls of several threads, or around a small correction, can be out of order across an epoch's start.
+        let previous_ms = self.aggregates.bins.last().map(|bin| bin.times.last_ms);
+        let recent_ms = now_ms..=now_ms.saturating_add(get_tolerance_ms(&self.schedule));
+        let now_ms = previous_ms
+            .filter(|ms| recent_ms.contains(ms))
+            .unwrap_or(now_ms);
         let times = self.create_call_times(now_ms);
         self.check_total(metric, &total, self.estimate_bin_epoch(&times), max_count)?;
         if self.is_absorbed(metric, &total, &times) {
