@@ -18,15 +18,35 @@ pub(crate) fn list_hidden_patterns(view: &ClusterView, metric: &Metric) -> BTree
     if (view.metric_records.values()).all(|record| record.hidden_rows.is_empty()) {
         return patterns;
     }
-    let get_record = |metric: &Metric| view.metric_records.get(&metric.id());
-    let get_predecessor = |metric: &Metric| get_record(metric)?.annotations.supersedes.as_deref();
-    for version in list_all_versions(&view.metrics, metric, get_predecessor) {
-        let rows = get_record(version)
-            .into_iter()
-            .flat_map(|own| &own.hidden_rows);
+    for version in list_versions_in_view(view, metric) {
+        let rows = view.metric_records.get(&version.id()).into_iter();
+        let rows = rows.flat_map(|record| &record.hidden_rows);
         patterns.extend(rows.filter_map(|row| convert_row(row, version, metric)));
     }
     patterns
+}
+
+/// Returns the names of the metrics that may have patterns. A loop over all metrics must skip the others,
+/// because [`list_hidden_patterns`] reads every metric too.
+pub(crate) fn list_affected_names(view: &ClusterView) -> BTreeSet<&str> {
+    let mut names = BTreeSet::new();
+    for metric in &view.metrics {
+        let record = view.metric_records.get(&metric.id());
+        if record.is_some_and(|own| !own.hidden_rows.is_empty()) && !names.contains(metric.name()) {
+            names.extend(
+                list_versions_in_view(view, metric)
+                    .into_iter()
+                    .map(Metric::name),
+            );
+        }
+    }
+    names
+}
+
+fn list_versions_in_view<'a>(view: &'a ClusterView, metric: &'a Metric) -> Vec<&'a Metric> {
+    list_all_versions(&view.metrics, metric, |own| {
+        (view.metric_records.get(&own.id())?.annotations.supersedes).as_deref()
+    })
 }
 
 /// Returns a number that changes with the result of [`list_hidden_patterns`] for any metric.

@@ -18,7 +18,7 @@ use crate::documents::{
     ShortName,
 };
 use crate::error::QueryError;
-use crate::hidden_rows::{RowPattern, list_hidden_patterns, matches_prefix};
+use crate::hidden_rows::{RowPattern, list_affected_names, list_hidden_patterns, matches_prefix};
 use crate::scan::count_hidden_reports;
 
 const METADATA_READ_TIMEOUT: Duration = Duration::from_secs(2);
@@ -155,16 +155,15 @@ impl EpochSource {
     /// Like [`Self::read_stored_counters`], but the reports of hidden rows count as sealed.
     pub async fn read_counters(&self) -> Result<ShardCounters, QueryError> {
         let mut total = self.read_stored_counters().await?;
-        if (self.view.metric_records.values()).all(|record| record.hidden_rows.is_empty()) {
-            return Ok(total);
-        }
+        let names = list_affected_names(&self.view);
         // The change of the totals would disclose a stored row of a private metric.
-        let sources = Vec::from_iter(self.list_metrics().filter(|source| !source.is_private()));
-        for source in sources {
-            let hidden_count = count_hidden_reports(&source).await?.min(total.counted);
-            total.counted -= hidden_count;
-            total.sealed += hidden_count;
-        }
+        let is_affected =
+            |source: &MetricSource| names.contains(source.metric().name()) && !source.is_private();
+        let sources = Vec::from_iter(self.list_metrics().filter(is_affected));
+        let hidden_counts = try_join_all(sources.iter().map(count_hidden_reports)).await?;
+        let hidden_count = hidden_counts.into_iter().sum::<u64>().min(total.counted);
+        total.counted -= hidden_count;
+        total.sealed += hidden_count;
         Ok(total)
     }
 

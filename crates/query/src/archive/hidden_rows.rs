@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use aws_lc_rs::hmac;
 
 use super::ArchivedFile;
+use crate::hidden_rows::list_affected_names;
 use crate::source::{EpochSource, MetricSource};
 
 const DIGEST_SIZE_BYTES: usize = 8;
@@ -26,10 +27,14 @@ pub(super) fn digest_hidden_rows(source: &MetricSource) -> BTreeSet<String> {
 /// row that is hidden now.
 pub(super) fn compare_hidden_rows(source: &EpochSource, files: &[ArchivedFile]) -> (bool, bool) {
     let files = BTreeMap::from_iter(files.iter().map(|file| (file.metric.id(), file)));
+    let names = list_affected_names(&source.view);
     let (mut lacks_unhidden_rows, mut has_hidden_rows) = (false, false);
     for source in source.list_metrics() {
         if let Some(file) = files.get(&source.metric().id()) {
-            let digests = digest_hidden_rows(&source);
+            let digests = match names.contains(source.metric().name()) {
+                true => digest_hidden_rows(&source),
+                false => BTreeSet::new(),
+            };
             lacks_unhidden_rows |= !file.hidden_row_digests.is_subset(&digests);
             has_hidden_rows |= !digests.is_subset(&file.hidden_row_digests);
         }
