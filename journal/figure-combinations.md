@@ -33,3 +33,7 @@ CI runs 60 seeds, which took 19 s. The next 940 found no further fault.
 
 Our first run did not end within 10 minutes, because a command waits 5 s for a confirmed answer. The commands therefore skip the seeds with unconfirmed epochs.
 The test does not draw private metrics, aggregates or limited tokens. It also accepts a lower bound of clients that is too high because of a change that [no check can find](contradicted-constant-attribute.md).
+
+## Two suspicions that are no wrong answer
+
+The same independent test noted that eight stalled downloads make a node refuse further exports for 120 s, and that `plan --metrics` refuses the mode `single_value`. Both end with an error that names the cause and give no figure. Neither is changed.
