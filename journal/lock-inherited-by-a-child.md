@@ -12,3 +12,6 @@ A POSIX record lock is not inherited, but on Linux it does not exclude the `floc
 **Tests.** `test_python_child_does_not_keep_the_lock_of_a_killed_parent`.
 
 **Cost.** One mutex per `fork`.
+
+**A regression,** found by an independent, model-run test of this fix. After `daemon(3)`, nobody holds the lock until the child's next write. A second instance reported in between, and the daemon then overwrote its state and sent a second share.
+A store that locks again now fails unless the file is what it last read or wrote (`daemon_continues_its_store_unless_another_client_has_written_it`). That costs a SHA-256 of each saved state.

@@ -17,3 +17,6 @@
 **Tests.** `directory_of_the_typescript_client_is_a_lost_state_and_is_taken_over`, `directory_that_the_typescript_client_has_taken_over_is_refused`, and their two counterparts in `persistence.test.ts`.
 
 **Cost.** Two to three more `stat` calls per write. The former client's pending measurements stay in the directory, unsent. A client of an earlier release ignores the marker.
+
+**A gap,** found by an independent, model-run test of this fix. A Python client that had only opened the directory had no state yet, so Node did not see it, and both sent a share.
+TypeScript now also recognizes a new store, and Rust takes a directory over only when it loads (`new_store_saves_nothing_once_the_typescript_client_has_used_its_directory`).

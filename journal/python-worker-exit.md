@@ -12,3 +12,6 @@ A handler of SIGTERM would avoid that wait, but a library cannot own an applicat
 **Tests.** `test_python_worker_processes_save_their_calls`, for the three start methods.
 
 **Cost.** One write per call in a daemonic process. A child of a bare `os.fork` that ends with `os._exit` runs no code of the library, so it must call `save`.
+
+**A regression,** found by an independent, model-run test of this fix. The first finalizer shut the client down, but `multiprocessing` runs finalizers before it joins the process's threads, whose later calls then raised.
+It now only saves, and makes each later call save. Joining the threads in it would deadlock with a `ThreadPoolExecutor`, which ends its threads later.

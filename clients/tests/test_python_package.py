@@ -63,7 +63,7 @@ print(repr(client.get_status()))
 
 CLIENT_SOURCE = f"""
 # mypy: ignore-errors
-import multiprocessing, os, signal, sys, time
+import multiprocessing, os, signal, sys, threading, time
 from asterism_client import Client, ClientError
 from metrics import DEFINITIONS
 
@@ -83,19 +83,27 @@ def test_python_worker_processes_save_their_calls(get_project: Callable[[str], P
 def add_searches(directory):
     open_client(directory).add("searches", ["maps"], 7)
 
+def add_searches_later(directory):
+    client = open_client(directory)
+    def add_searches():
+        time.sleep(0.5)
+        client.add("searches", ["maps"], 7)
+    threading.Thread(target=add_searches).start()
+
 if __name__ == "__main__":
     for method in ["fork", "forkserver", "spawn"]:
         context = multiprocessing.get_context(method)
-        process = context.Process(target=add_searches, args=[f"{method}-process"])
-        process.start()
-        process.join()
+        for target, name in [(add_searches, "process"), (add_searches_later, "thread")]:
+            process = context.Process(target=target, args=[f"{method}-{name}"])
+            process.start()
+            process.join()
         with context.Pool(1) as pool:
             pool.apply(add_searches, [f"{method}-pool"])
-        for directory in [f"{method}-process", f"{method}-pool"]:
+        for directory in [f"{method}-process", f"{method}-thread", f"{method}-pool"]:
             with open_client(directory) as client:
                 print(sum(entry.aggregate_value for entry in client.get_status().pending))
 """
-    assert run_program(get_project("python"), source) == ["7.0"] * 6
+    assert run_program(get_project("python"), source) == ["7.0"] * 9
 
 
 def test_python_child_does_not_keep_the_lock_of_a_killed_parent(

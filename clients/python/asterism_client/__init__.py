@@ -1,6 +1,7 @@
 """The Asterism client. It stores, schedules and sends on threads of its own."""
 
 import atexit
+import contextlib
 import functools
 import logging
 import multiprocessing.util
@@ -117,7 +118,7 @@ class Client:
     def record(self, metric_name: str, values: Sequence[str | float]) -> None:
         """Queues a measurement, with one value per attribute."""
         self._native.record(metric_name, _format_values(values))
-        self._save_in_daemon()
+        self._save_if_needed()
 
     @_convert_errors
     def add(self, metric_name: str, leading_values: Sequence[str | float] = (), amount: int = 1) -> None:
@@ -125,19 +126,19 @@ class Client:
         self._native.add(
             metric_name, _format_values(leading_values), max(-_MAX_AMOUNT, min(amount, _MAX_AMOUNT))
         )
-        self._save_in_daemon()
+        self._save_if_needed()
 
     @_convert_errors
     def set(self, metric_name: str, values: Sequence[str | float]) -> None:
         """Sets a maximum or a last value, with one value per attribute."""
         self._native.set(metric_name, _format_values(values))
-        self._save_in_daemon()
+        self._save_if_needed()
 
     @_convert_errors
     def set_enabled(self, is_enabled: bool) -> None:
         """The opt-out. False erases every value, report and secret, and stops collection."""
         self._native.set_enabled(is_enabled)
-        self._save_in_daemon()
+        self._save_if_needed()
 
     @_convert_errors
     def save(self) -> None:
@@ -179,11 +180,19 @@ class Client:
         # Saves the queued calls, and ends the callbacks, which crash an interpreter that is finalizing.
         atexit.register(self.shutdown)
         # A forked process of `multiprocessing` runs only these at its exit.
-        self._finalizer = multiprocessing.util.Finalize(None, self.shutdown, exitpriority=0)
-
-    def _save_in_daemon(self) -> None:
+        self._finalizer = multiprocessing.util.Finalize(None, self._prepare_exit, exitpriority=0)
         # The parent ends a daemonic process, such as a worker of `Pool`, with SIGTERM.
-        if multiprocessing.current_process().daemon and not hasattr(_thread_state, "is_listening"):
+        self._saves_each_call = multiprocessing.current_process().daemon
+
+    def _prepare_exit(self) -> None:
+        # The process still waits for its threads, which may go on recording.
+        self._saves_each_call = True
+        # The listener gets each failure, and the child of a bare `fork` has nothing to save.
+        with contextlib.suppress(ClientError):
+            self.save()
+
+    def _save_if_needed(self) -> None:
+        if self._saves_each_call and not hasattr(_thread_state, "is_listening"):
             self._native.save_blocking()
 
 

@@ -299,3 +299,10 @@ test("a directory that the Rust client has taken over is refused", async () => {
   await assert.rejects(client.record("m0", ["es"]), { code: "store" });
   await assert.rejects(new FileStore(directory).readState(), /another language has taken over/);
 });
+
+test("a directory that the Rust client has only opened is taken over too", async () => {
+  const directory = createTemporaryDirectory();
+  for (const name of ["lock", "new"]) await writeFile(join(directory, name), "");
+  assert.equal(await new FileStore(directory).readState(), "");
+  assert.ok((await readdir(directory)).includes("taken-over-by-typescript"));
+});

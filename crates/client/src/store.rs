@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use asterism_storage::{Disk, FileLock, OsDisk, read_atomic, write_atomic};
 use parking_lot::Mutex;
+use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
 
 use crate::{ClientError, Result};
@@ -55,6 +56,9 @@ pub struct FileStore {
     disk: OsDisk,
     lock: FileLock,
     directory: PathBuf,
+    /// The digests of the states that the file may have by this store's own reads and writes. `None`
+    /// stands for no state. There are two after a failed write.
+    known_digests: Vec<Option<[u8; 32]>>,
 }
 
 impl FileStore {
@@ -82,6 +86,7 @@ impl FileStore {
             disk,
             lock: FileLock::acquire(open_private_file(&directory.join(LOCK_NAME))?)?,
             directory: std::path::absolute(directory)?,
+            known_digests: Vec::new(),
         })
     }
 
@@ -92,7 +97,14 @@ impl FileStore {
     /// Fails if another client has the directory. A forked child inherits no lock, so it takes its own.
     fn claim_directory(&mut self) -> io::Result<()> {
         if !self.lock.is_held() {
-            self.lock = FileLock::acquire(open_private_file(&self.directory.join(LOCK_NAME))?)?;
+            let lock = FileLock::acquire(open_private_file(&self.directory.join(LOCK_NAME))?)?;
+            let state = self.read_file(FILE_NAME.as_ref())?.map(Zeroizing::new);
+            let digest = state.map(|state| compute_digest(&state));
+            if !self.known_digests.is_empty() && !self.known_digests.contains(&digest) {
+                let message = "another client has used the directory since the fork; open it again";
+                return Err(io::Error::other(message));
+            }
+            self.lock = lock;
         }
         if self.has_file(FOREIGN_TAKEOVER_NAME)? {
             return Err(io::Error::other(format!(
@@ -100,11 +112,11 @@ impl FileStore {
                 self.directory.display()
             )));
         }
-        if self.has_file(FOREIGN_NAME)? && !self.has_file(OWN_TAKEOVER_NAME)? {
-            open_private_file(&self.directory.join(OWN_TAKEOVER_NAME))?;
-            self.disk.sync_directory("".as_ref())?;
-        }
         Ok(())
+    }
+
+    fn needs_takeover(&self) -> io::Result<bool> {
+        Ok(self.has_file(FOREIGN_NAME)? && !self.has_file(OWN_TAKEOVER_NAME)?)
     }
 
     fn has_lock_content(&self) -> io::Result<bool> {
@@ -146,6 +158,10 @@ impl FileStore {
     }
 }
 
+fn compute_digest(state: &[u8]) -> [u8; 32] {
+    Sha256::digest(state).into()
+}
+
 fn open_private_file(path: &Path) -> io::Result<File> {
     let mut options = File::options();
     options.write(true).create(true).truncate(false);
@@ -157,7 +173,12 @@ fn open_private_file(path: &Path) -> io::Result<File> {
 impl StateStore for FileStore {
     fn load_state(&mut self) -> io::Result<Option<Vec<u8>>> {
         self.claim_directory()?;
+        if self.needs_takeover()? {
+            open_private_file(&self.directory.join(OWN_TAKEOVER_NAME))?;
+            self.disk.sync_directory("".as_ref())?;
+        }
         let state = self.read_file(FILE_NAME.as_ref())?;
+        self.known_digests = vec![state.as_deref().map(compute_digest)];
         if state.is_some() {
             self.remove_new_store_marker()?;
         } else if !self.is_marked_new()? {
@@ -169,7 +190,15 @@ impl StateStore for FileStore {
 
     fn save_state(&mut self, state: &[u8]) -> io::Result<()> {
         self.claim_directory()?;
+        if self.needs_takeover()? {
+            let message = "the TypeScript client has used the directory since it was opened";
+            return Err(io::Error::other(message));
+        }
+        let digest = Some(compute_digest(state));
+        self.known_digests.truncate(1);
+        self.known_digests.push(digest);
         self.write_file(FILE_NAME.as_ref(), state)?;
+        self.known_digests = vec![digest];
         self.remove_new_store_marker()
     }
 }
@@ -258,6 +287,15 @@ mod tests {
         store.save_state(b"later state").unwrap_err();
         let error = store.load_state().unwrap_err();
         assert_eq!(error.kind(), std::io::ErrorKind::Other);
+    }
+
+    #[test]
+    fn new_store_saves_nothing_once_the_typescript_client_has_used_its_directory() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut store = FileStore::open(&directory).unwrap();
+        assert_eq!(store.load_state().unwrap(), None);
+        std::fs::write(directory.path().join("initialized"), "").unwrap();
+        store.save_state(b"state").unwrap_err();
     }
 
     #[test]

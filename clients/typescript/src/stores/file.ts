@@ -21,7 +21,9 @@ const MARKER_NAME = "initialized";
  * with both. So a client that finds the other's files takes the directory over with a marker, and
  * treats a missing state of its own as lost. The other client then refuses the directory.
  */
-const FOREIGN_NAMES = ["lock", "state"];
+const FOREIGN_LOCK_NAME = "lock";
+/** A store has its state, or the marker of a new one. */
+const FOREIGN_STATE_NAMES = ["state", "new"];
 const OWN_TAKEOVER_NAME = "taken-over-by-typescript";
 const FOREIGN_TAKEOVER_NAME = "taken-over-by-rust";
 const MAX_ATTEMPT_COUNT = 1000;
@@ -112,7 +114,8 @@ export class FileStore implements StateStore {
         `a client in another language has taken over ${this.directory}, and a user must report with only one`,
       );
     if (names.includes(OWN_TAKEOVER_NAME)) return true;
-    if (!FOREIGN_NAMES.every((name) => names.includes(name))) return false;
+    const hasForeignState = FOREIGN_STATE_NAMES.some((name) => names.includes(name));
+    if (!hasForeignState || !names.includes(FOREIGN_LOCK_NAME)) return false;
     await writeFile(join(this.directory, OWN_TAKEOVER_NAME), "", { flag: "a", mode: 0o600 });
     await syncDirectory(this.directory);
     return true;
