@@ -21,6 +21,9 @@ With the right file again, they reported the epoch as drained, and it closed as 
 The ID is the start of the first envelope key after the upgrade, so it needs no change of its own. The collector decides, and records nothing of a foreign relay.
 A collector of an earlier release cannot decide, so a spool with an ID follows it only if they share a key.
 
+The first version sent only the present disk ID. An independent, model-run test restored a spool from before the upgrade, two epochs old. As a copy it drew a new disk ID, so the cluster refused it for good.
+A report now also has the former disk ID and the neighbors': `old_copy_from_before_the_upgrade_is_recognized_by_a_former_disk_id`.
+
 ## The same mistake elsewhere
 
 - The verdict `closed` on a batch also deleted files, and a batch can reach the new URL before any directive does. Now only a directive closes an epoch, about a second later.

@@ -41,7 +41,7 @@ pub struct RelaySync {
     /// The cluster that its spool belongs to.
     #[serde(default)]
     pub cluster: ClusterIdentity,
-    /// Its clock when it sent the request, which tells the epochs that it announces. 0 from release 0.4.0-dev.
+    /// The time by which it announces epochs. 0 until a collector has answered, and from release 0.4.0-dev.
     #[serde(default)]
     pub unix_ms: u64,
 }
@@ -54,6 +54,10 @@ pub struct ClusterIdentity {
     /// The keys of the epochs that the spool knows. They identify a cluster that has no ID yet, or has
     /// lost it in a restore.
     pub envelope_keys: Vec<EnvelopeKey>,
+    /// Its neighbors' disk IDs, and its own before a loss of data. They serve the same purpose once the
+    /// epochs of `envelope_keys` have closed.
+    #[serde(default)]
+    pub disk_ids: Vec<u64>,
 }
 
 impl ClusterIdentity {

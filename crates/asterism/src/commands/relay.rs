@@ -322,7 +322,7 @@ async fn remove_relay(directory: &Path, name: &str, options: RemovalOptions) -> 
     service.remove_relay(directory, number)?;
     eprintln!(
         "Copy each remaining config.toml to relays on other machines. They need no restart.\n\
-         Until a relay has its file, it delays retried uploads, because {name} may have stored them."
+         Until a relay has its file, it counts {name} as down, so a further failure delays retried uploads."
     );
     service.publish(directory)
 }

@@ -132,6 +132,32 @@ fn value_appears_within_ten_minutes_although_relays_restart_and_fail() {
 }
 
 #[test]
+fn retries_are_delivered_within_ten_minutes_of_the_failure_of_one_relay() {
+    let faults: [fn(&mut Simulation); 3] = [
+        |simulation| simulation.cut_relay_power(RELAYS[0], 20 * MINUTE_MS),
+        |simulation| simulation.cut_relay_power(RELAYS[0], 1000),
+        |simulation| simulation.pause_relay(RELAYS[0], 20_000),
+    ];
+    for (index, inject_fault) in faults.into_iter().enumerate() {
+        let mut simulation = start_fleet(WEEK_S, 24 * 3600, FLEET);
+        simulation.run_for(2 * MINUTE_MS);
+        let deadline_ms = simulation.now_ms + 10 * MINUTE_MS;
+        for client in 1000..1200 {
+            simulation.start_session(client, vec![(0, vec!["x".into(); 2])], 30_000);
+            simulation.run_for(1);
+            if client == 1150 {
+                inject_fault(&mut simulation);
+            }
+        }
+        simulation.run_for(deadline_ms - simulation.now_ms);
+        let uploads = simulation.relays.ledger.uploads.values();
+        let retries = uploads.filter(|upload| upload.is_repeat && upload.confirmed_ms.is_some());
+        assert!(retries.count() > 5, "fault {index}");
+        assert_eq!(simulation.count_waiting_reports(), 0, "fault {index}");
+    }
+}
+
+#[test]
 fn relay_that_reports_without_delivering_is_taken_over() {
     let faults: [fn(&mut Simulation); 2] = [
         // It sends, but receives nothing.

@@ -225,7 +225,7 @@ impl Simulation {
     ) {
         let upload = Upload::parse(body).expect("a client's upload is well-formed");
         let receipt = upload.compute_receipt();
-        self.record_upload(client, relay, upload);
+        self.record_upload(client, relay, upload, retry.is_some());
         let finish_upload = move |simulation: &mut Self, result: Option<UploadResult>| {
             let result = result.expect("the spool has answered");
             simulation.record_upload_result(receipt, relay, result);

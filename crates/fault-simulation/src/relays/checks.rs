@@ -206,7 +206,10 @@ impl Simulation {
             let Some(confirmed_ms) = upload.confirmed_ms else {
                 continue;
             };
-            let factor = match upload.is_repeat {
+            // After a fault of the relays, a lookup may lack two answers, or find a failed commit.
+            let may_be_duplicate = upload.is_encrypted_again
+                || (upload.is_repeat && self.get_profiles()[1] != Profile::Healthy);
+            let factor = match may_be_duplicate {
                 true => SpoolSettings::MIN_REPEAT_DELAY_FACTOR.into(),
                 false => 1,
             };

@@ -156,7 +156,11 @@ impl Simulation {
         let start_ms = self.now_ms - self.get_log_time_ms();
         let faults = &mut self.relays.faults;
         if faults.has_booted && faults.has_destroyed_disk {
-            let epochs = self.scenario.iterate_epochs(start_ms..=self.now_ms);
+            // Relays confirm uploads of an epoch from its announcement on.
+            let epochs = self.scenario.schedules().iter().flat_map(|schedule| {
+                (schedule.epoch_at(start_ms))
+                    .iterate_through(schedule.get_announced_epoch(self.now_ms))
+            });
             (faults.undecidable_epochs)
                 .extend(epochs.filter(|epoch| !self.model.closed_epochs.contains(epoch)));
         }

@@ -44,7 +44,7 @@ impl Simulation {
                 ..RelayReport::default()
             },
             zone,
-            unix_ms: now.unix_ms,
+            unix_ms: (process.configurations.read_agreed_time_ms(now)).unwrap_or(0),
             ..process.spool.create_sync(now)
         };
         tracing::debug!(time_ms = self.get_log_time_ms(), %id, ?sync.spool, ?status);

@@ -41,6 +41,8 @@ pub(crate) struct TrackedUpload {
     pub relays: Vec<RelayId>,
     /// Whether any attempt had the `repeat` flag.
     pub is_repeat: bool,
+    /// Whether such an attempt stated no age, because its reports were sent in other bytes before.
+    pub is_encrypted_again: bool,
     /// When a relay first sent the receipt, which need not have reached the client.
     pub confirmed_ms: Option<u64>,
 }
@@ -68,12 +70,19 @@ impl Ledger {
 
 impl Simulation {
     /// Records that `upload` of browser `client` has arrived at `relay`.
-    pub(super) fn record_upload(&mut self, client: usize, relay: RelayId, upload: Upload<'_>) {
+    pub(super) fn record_upload(
+        &mut self,
+        client: usize,
+        relay: RelayId,
+        upload: Upload<'_>,
+        has_age: bool,
+    ) {
         let receipt = upload.compute_receipt();
         let known = self.relays.ledger.uploads.remove(&receipt);
         let mut tracked = known.unwrap_or_else(|| self.open_upload(client, upload));
         tracked.relays.push(relay);
         tracked.is_repeat |= upload.is_repeat;
+        tracked.is_encrypted_again |= upload.is_repeat && !has_age;
         for &index in &tracked.report_indexes {
             self.model.record_attempt(index, self.now_ms);
         }
@@ -170,6 +179,7 @@ impl Simulation {
             report_indexes,
             relays: Vec::new(),
             is_repeat: false,
+            is_encrypted_again: false,
             confirmed_ms: None,
         }
     }

@@ -218,6 +218,12 @@ impl ConfigurationCache {
         self.collector_offset_ms = self.collector_offset_ms.max(Some(offset_ms));
     }
 
+    /// Returns the time by which it selects epochs, once a collector has limited the relay's own clock.
+    pub fn read_agreed_time_ms(&self, now: Now) -> Option<u64> {
+        let collector_ms = self.collector_offset_ms?.saturating_add(now.monotonic_ms);
+        Some(now.unix_ms.min(collector_ms))
+    }
+
     /// Considers a collector's `document`, and returns whether the cache has adopted it.
     pub fn offer_document(
         &mut self,
@@ -283,9 +289,7 @@ impl ConfigurationCache {
     /// A client never returns to an earlier epoch, so a relay's fast clock must not start one. The
     /// collectors' time only advances, so they can delay an epoch's start but not alternate epochs.
     fn select_epoch(&self, schedule: Schedule, now: Now) -> Epoch {
-        let offset_ms = self.collector_offset_ms.unwrap_or(u64::MAX);
-        let collector_ms = offset_ms.saturating_add(now.monotonic_ms);
-        schedule.get_announced_epoch(now.unix_ms.min(collector_ms))
+        schedule.get_announced_epoch(self.read_agreed_time_ms(now).unwrap_or(now.unix_ms))
     }
 }
 

@@ -22,7 +22,7 @@ const MAX_DIRECTIVE_BYTES: usize = 1 << 20;
 const MIN_CONDITION_DURATION: Duration = Duration::from_secs(3);
 const MAX_TEXT_LENGTH: usize = 400;
 const FOREIGN_CLUSTER_CAUSE: &str = "the collector is of another cluster than the relay's data \
-    directory; apply the right gateways.json, or delete that directory to serve a new cluster";
+    directory; apply the right gateways.json, or delete that directory if its cluster or its epochs have ended";
 
 /// Since when each reported condition has held.
 #[derive(Default)]
@@ -58,8 +58,9 @@ impl Mixing {
     /// Polls early if the state has changed, or clients wait for a configuration.
     async fn poll_gateway(self: Arc<Self>, url: String, mut syncs: watch::Receiver<RelaySync>) {
         loop {
+            let time_ms = (self.configurations.cache.lock()).read_agreed_time_ms(read_clocks());
             let sync = RelaySync {
-                unix_ms: read_clocks().unix_ms,
+                unix_ms: time_ms.unwrap_or(0),
                 ..syncs.borrow_and_update().clone()
             };
             let exchange = self.exchange_state(&url, &sync);

@@ -63,6 +63,9 @@ pub(crate) struct Record {
     /// may have lost.
     #[serde(skip)]
     pub unrestored_peers: BTreeSet<String>,
+    /// The disk ID of the last directive, if a loss of data has replaced it since.
+    #[serde(skip)]
+    pub former_disk_id: Option<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,6 +94,8 @@ struct Trailer {
     cluster_id: Option<u64>,
     #[serde(deserialize_with = "deserialize_or_default")]
     unrestored_peers: BTreeSet<String>,
+    #[serde(deserialize_with = "deserialize_or_default")]
+    former_disk_id: Option<u64>,
 }
 
 /// The counts that change too often to be saved at once.
@@ -199,6 +204,7 @@ impl Record {
         record.erased_journals = trailer.erased_journals;
         record.named_schedules = trailer.named_schedules;
         record.cluster_id = trailer.cluster_id;
+        record.former_disk_id = trailer.former_disk_id;
         record.unrestored_peers = trailer.unrestored_peers;
         record.first_erasure_version = trailer.first_erasure_version;
         record.recent_start_count = trailer.recent_start_count;
@@ -234,6 +240,7 @@ impl Record {
             erased_journals: self.erased_journals.clone(),
             named_schedules: self.named_schedules.clone(),
             cluster_id: self.cluster_id,
+            former_disk_id: self.former_disk_id,
             unrestored_peers: self.unrestored_peers.clone(),
             first_erasure_version: self.first_erasure_version,
             recent_start_count: self.recent_start_count,

@@ -9,8 +9,9 @@ use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
+use super::copied_uploads::CopiedUploads;
 use super::disk_health::DiskHealth;
-use super::files::{File, FileState, Files};
+use super::files::{ConfirmedCount, File, FileState, Files};
 use super::lease::{Arbiter, ClusterLease, Ownership};
 use super::peers::Peers;
 use super::poll_lists::FileStatuses;
@@ -48,6 +49,7 @@ pub(crate) struct Context {
     pub peers: Peers,
     pub sources: Sources,
     pub receipts: Receipts,
+    pub copied_uploads: CopiedUploads,
     pub disk: DiskHealth,
     pub lease: Option<ClusterLease>,
     /// Whether collectors and the disk worked at the last tick.
@@ -91,6 +93,7 @@ impl Context {
             directive: None,
             files: Files::default(),
             receipts: Receipts::default(),
+            copied_uploads: CopiedUploads::new(now),
             sources: Sources::default(),
             disk: DiskHealth::default(),
             lease: None,
@@ -233,6 +236,7 @@ impl Context {
             trimmed_count: 0,
             size_bytes: 0,
             is_fully_counted: false,
+            confirmed_count: ConfirmedCount::All,
             replicas: Vec::from_iter(
                 header
                     .replicas
@@ -298,6 +302,7 @@ impl Context {
     /// Handles every loss of data. The relay counts as missing until its peers have restored their
     /// copies, and the cluster marks the epochs as incomplete if one of them loses data meanwhile.
     pub fn replace_disk_id(&mut self) {
+        (self.record.former_disk_id).get_or_insert(self.record.disk.disk_id);
         (self.record.disk.disk_id, self.instance_id) = self.rng.random();
         (self.record.is_synchronized, self.record.membership) = (false, None);
         self.record.outage_ids.clear();

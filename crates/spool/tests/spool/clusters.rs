@@ -55,3 +55,19 @@ fn peer_whose_new_disk_has_joined_another_cluster_gets_no_copy() {
     }
     assert_eq!(world.count_files(), 0);
 }
+
+#[test]
+fn copy_of_a_disk_names_the_disk_ids_that_its_cluster_knows() {
+    let mut world = World::start();
+    let mut expected = Vec::from_iter((0..3).map(|index| world.get_report(index).disk_id));
+    expected.sort();
+    world.relays[0].reaches_cluster = false;
+    for _ in 0..2 {
+        world.relays[0].disk.renew_inodes();
+        world.restart_relay(0);
+        let mut disk_ids = world.get_sync(0).cluster.disk_ids;
+        disk_ids.sort();
+        assert_eq!(disk_ids, expected);
+        assert!(!expected.contains(&world.get_report(0).disk_id));
+    }
+}

@@ -421,12 +421,14 @@ fn broken_link_between_two_other_relays_delays_no_takeover() {
 
 #[test]
 fn restart_beside_a_broken_link_spreads_a_file_within_its_window() {
-    let mut world = World::start();
-    world.submit_envelopes(0, 0, EPOCH, false, 200);
-    world.run_for(3000);
-    world.broken_links.extend([(0, 1), (1, 0)]);
-    world.restart_relay(0);
-    world.run_for(DELAY_MS - 2000);
-    assert_eq!((world.count_duplicates(), world.deliveries.len()), (0, 200));
-    assert!(world.measure_burst_share(500) < 0.25);
+    for relay_count in [2, 3] {
+        let mut world = World::start_with(1, relay_count, create_settings());
+        world.submit_envelopes(0, 0, EPOCH, false, 200);
+        world.run_for(3000);
+        world.broken_links.extend([(0, 1), (1, 0)]);
+        world.restart_relay(0);
+        world.run_for(DELAY_MS - 2000);
+        assert_eq!((world.count_duplicates(), world.deliveries.len()), (0, 200));
+        assert!(world.measure_burst_share(500) < 0.25);
+    }
 }

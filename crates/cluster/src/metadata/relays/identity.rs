@@ -14,7 +14,8 @@ impl Metadata {
         let (cluster, record) = (&sync.cluster, self.relays.get(&sync.report.name));
         let is_new_spool = cluster.id.is_none() && cluster.envelope_keys.is_empty();
         let has_same_id = cluster.id.is_some() && cluster.id == self.relay_cluster_id;
-        let has_known_disk = record.is_some_and(|record| record.disk_id == sync.spool.disk_id);
+        let has_known_disk = record.is_some_and(|record| record.disk_id == sync.spool.disk_id)
+            || (self.relays.values()).any(|record| cluster.disk_ids.contains(&record.disk_id));
         let mut keys = self.iterate_keys().map(|(_, key)| get_envelope_key(key));
         !(is_new_spool
             || has_same_id

@@ -73,7 +73,7 @@ pub(crate) struct RelayRecord {
     /// Its failure domain, or empty.
     #[serde(default, with = "asterism_storage::since_v5")]
     zone: String,
-    /// The last epochs that it may have announced to clients, which its own clock decides.
+    /// The last epochs that the relays may have announced to clients. The highest of all records counts.
     #[serde(default, with = "asterism_storage::since_v6")]
     announced_epochs: EpochVector,
 }
@@ -113,9 +113,11 @@ pub(crate) enum RelayChange {
 /// The epochs' states must be current, because a lost disk concerns only those that have started, or
 /// that a relay has announced.
 pub(super) fn plan_relay_changes(metadata: &Metadata, observations: &Observations) -> Vec<Change> {
-    if observations.time.is_none() {
+    let Some(time) = observations.time else {
         return Vec::new();
-    }
+    };
+    // A relay keeps the highest time that a collector has reported, so it is ahead after a step back.
+    let relay_time_ms = observations.find_relay_time().max(time.wall_ms);
     let lost_metrics = tracker::plan_lost_metrics(metadata, observations);
     if let Some(change) = tracker::plan_version_skip(metadata, observations) {
         return Vec::from_iter(lost_metrics.into_iter().chain([change]));
@@ -166,7 +168,7 @@ pub(super) fn plan_relay_changes(metadata: &Metadata, observations: &Observation
         };
         let record = metadata.relays.get(name);
         // It precedes the loss of a disk, which may have had uploads of those epochs.
-        let announcement = plan_announcement(metadata, observations.find_relay_time(spool.disk_id));
+        let announcement = plan_announcement(metadata, relay_time_ms);
         facts.splice(..0, announcement);
         if metadata.supports_v5() && record.map_or("", |record| &record.zone) != zone {
             facts.push(RelayChange::SetZone(zone.clone()));
@@ -186,13 +188,12 @@ pub(super) fn plan_relay_changes(metadata: &Metadata, observations: &Observation
     changes
 }
 
-/// Records an epoch that a relay with the clock `unix_ms` announces before the cluster has started it.
+/// Records an epoch that relays announce at `unix_ms`, before the cluster has started it.
 fn plan_announcement(metadata: &Metadata, unix_ms: u64) -> Option<RelayChange> {
-    let latest_ms = unix_ms.saturating_add(MAX_REPORT_AGE_MS);
     // It can announce only an epoch whose key it has.
     let keyed_epochs = EpochVector::from_iter(metadata.iterate_open_keys().map(|(epoch, _)| epoch));
     let epochs =
-        (metadata.settings).select_epochs(|schedule| schedule.get_announced_epoch(latest_ms));
+        (metadata.settings).select_epochs(|schedule| schedule.get_announced_epoch(unix_ms));
     let known_epochs = metadata.find_announced_epochs();
     let epochs = epochs.meet(keyed_epochs).join(known_epochs);
     (metadata.supports_v6() && epochs != known_epochs)

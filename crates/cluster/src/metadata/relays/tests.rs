@@ -1046,8 +1046,8 @@ fn stage_is_decoded_from_a_stored_bool() {
 fn double_loss_marks_the_next_epoch_once_the_clock_of_a_relay_announces_it() {
     // The next epoch starts at 200 s, and its record is created at 150 s.
     for (cluster_s, relay_s, expected) in [
-        (190, 190, false),
-        (198, 198, true),
+        (199, 199, false),
+        (199, 200, true),
         (160, 210, true),
         (110, 210, true),
     ] {

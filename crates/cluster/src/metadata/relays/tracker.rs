@@ -63,9 +63,9 @@ pub(crate) struct RelayObservations {
     /// Each relay with each of its [`RelaySync::unused_peers`], for this node's metadata version.
     #[serde(default, with = "asterism_storage::since_v5")]
     pub(super) unused_pairs: Vec<(String, String)>,
-    /// The relays' [`RelaySync::unix_ms`] by disk ID.
+    /// The highest [`RelaySync::unix_ms`], advanced by the age of its report.
     #[serde(default, with = "asterism_storage::since_v6")]
-    relay_times_ms: BTreeMap<u64, u64>,
+    relay_time_ms: u64,
 }
 
 impl RelayTracker {
@@ -157,9 +157,9 @@ impl RelayTracker {
             checked_disk_versions: (self.entries.iter())
                 .map(|(&(_, disk_id), entry)| (disk_id, entry.sync.checked_disk_version))
                 .collect(),
-            relay_times_ms: (self.entries.iter())
-                .map(|(&(_, disk_id), entry)| (disk_id, entry.sync.unix_ms))
-                .collect(),
+            relay_time_ms: (self.entries.values())
+                .map(|entry| entry.sync.unix_ms.saturating_add(now_ms - entry.time_ms))
+                .fold(0, u64::max),
             unused_pairs: metadata.map_or(Vec::new(), |metadata| self.list_unused_pairs(metadata)),
         }
     }
@@ -259,12 +259,13 @@ impl Observations<'_> {
         reports.map(|report| report.health.relays.former_directive_version)
     }
 
-    /// Returns the highest [`RelaySync::unix_ms`] of `disk_id` in any report, or 0.
-    pub(super) fn find_relay_time(&self, disk_id: u64) -> u64 {
+    /// Returns the latest time by which any relay announces epochs, or 0.
+    pub(super) fn find_relay_time(&self) -> u64 {
         let reports = self.nodes.values().filter_map(|node| node.report);
-        let times_ms =
-            reports.filter_map(|report| report.health.relays.relay_times_ms.get(&disk_id));
-        times_ms.copied().max().unwrap_or(0)
+        (reports
+            .map(|report| report.health.relays.relay_time_ms)
+            .max())
+        .unwrap_or(0)
     }
 
     /// Returns the highest [`RelaySync::checked_disk_version`] of `disk_id` in any report, or 0.

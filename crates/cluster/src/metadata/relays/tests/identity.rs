@@ -22,7 +22,14 @@ fn spool_is_foreign_unless_it_is_new_or_shares_the_id_a_key_or_its_disk() {
     ] {
         let sync = fixture.get_relay('a');
         let envelope_keys = Vec::from_iter(key);
-        (sync.cluster, sync.spool.disk_id) = (ClusterIdentity { id, envelope_keys }, disk_id);
+        (sync.cluster, sync.spool.disk_id) = (
+            ClusterIdentity {
+                id,
+                envelope_keys,
+                disk_ids: vec![8],
+            },
+            disk_id,
+        );
         let directive = fixture.get_directive('a');
         assert_eq!(
             (directive.is_foreign, directive.epochs.is_empty()),
@@ -30,6 +37,18 @@ fn spool_is_foreign_unless_it_is_new_or_shares_the_id_a_key_or_its_disk() {
             "{id:?} {key:?} {disk_id}"
         );
     }
+}
+
+#[test]
+fn old_copy_from_before_the_upgrade_is_recognized_by_a_former_disk_id() {
+    let mut fixture = Fixture::new("abc");
+    fixture.replace_disk('b');
+    fixture.run_and_synchronize(105, "abc");
+    let sync = fixture.get_relay('a');
+    (sync.spool.disk_id, sync.cluster.envelope_keys) = (9, vec![EnvelopeKey([7; 32])]);
+    assert_eq!(fixture.get_directive('a').is_foreign, Some(true));
+    fixture.get_relay('a').cluster.disk_ids = vec![1];
+    assert_eq!(fixture.get_directive('a').is_foreign, Some(false));
 }
 
 #[test]
