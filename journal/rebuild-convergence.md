@@ -22,7 +22,7 @@ A simulation with a slow link reproduces the first. The code had four defects:
 The floor is 16 MiB/s of log per node. A slower follower is ignored, since the throttle could not help it.
 
 Some floor is unavoidable: a replica receives every byte of the log, so it catches up only if the whole cluster runs more slowly than it does, and a nearly stuck node would cause an outage.
-`follower_below_the_floor_of_the_throttle_catches_up_only_after_the_load` shows the effect. Its rebuild finished with a quarter of the floor, which only moves the limit
+`known_issue_follower_below_the_floor_of_the_throttle_never_catches_up_under_load` shows the effect. Its rebuild finished with a quarter of the floor, which only moves the limit
 and lets one node slow the cluster four times as much. With a sixteenth, or with no floor, it had not finished after 140 s. None of these was kept.
 
 That test first limited the link to 20 kB/s. The simulation applies a limit to each sender, so the follower received more than the floor of 32 KiB/s, the throttle was on, and the test passed only for some schedules of messages.

@@ -22,7 +22,7 @@ and `deletion_waits_for_expected_relays_that_no_survivor_knows`.
 **Cost.** One field in a relay's request, one in a node's report, and a version in the record of a removed relay.
 
 **Limit.** Without `expect_relays`, or once another relay is known, a relay that neither a surviving node nor any relay that reports has ever heard of cannot be awaited. It deletes its files when it returns.
-`deletion_without_a_log_is_confirmed_before_unexpected_relays_delete_their_files` shows it.
+`known_issue_deletion_without_a_log_is_confirmed_before_unexpected_relays_delete` shows it.
 
 **Why no fix exists.** Take two histories with the same survivors. In one, a further relay has joined through the lost nodes, has stored the epoch together with other such relays, and is down. In the other, it never existed.
 The surviving disks and all later messages are the same, so a rule that ever confirms the deletion in the second confirms it in the first. Only the operator can know the difference.

@@ -277,19 +277,37 @@ fn loss_of_the_last_entry_and_the_marker_marks_the_epoch_when_a_late_witness_ret
 }
 
 /// The disk equals one that has lost power before an entry arrived, so only the report log has it.
-#[test]
-fn block_snapshot_without_the_last_entry_loses_nothing() {
+fn restore_snapshot_without_last_entry(start_cluster: fn(Scenario) -> Simulation) -> (bool, bool) {
     let restore_snapshot = |disk: &MemoryDisk, path: &Path, old_marker: &[u8]| {
         restore_marker(disk, path, old_marker);
         disk.remount();
     };
-    let outcome = lose_last_writes(
-        start_without_readers,
+    lose_last_writes(
+        start_cluster,
         LostEntries::Last,
         9 * 60_000,
         restore_snapshot,
-    );
+    )
+}
+
+#[test]
+fn block_snapshot_without_the_last_entry_loses_nothing() {
+    let outcome = restore_snapshot_without_last_entry(start_without_readers);
     assert_eq!(outcome, (true, false));
+}
+
+#[test]
+#[should_panic(expected = "P1: acknowledged reports are lost without a mark")]
+fn known_issue_block_snapshot_without_the_last_entry_is_not_marked() {
+    // An epoch that closes before its witness returns is marked.
+    let (is_complete, is_marked) = restore_snapshot_without_last_entry(|mut scenario| {
+        scenario.schedule.length_s = 600;
+        start_without_log(scenario)
+    });
+    assert!(
+        is_complete || is_marked,
+        "P1: acknowledged reports are lost without a mark"
+    );
 }
 
 /// A disk that has lost nothing takes the same path, and must cause no mark.

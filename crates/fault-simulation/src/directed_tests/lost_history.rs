@@ -306,6 +306,15 @@ fn epoch_is_marked_only_if_the_lost_majority_has_served_it() {
     }
 }
 
+#[test]
+#[should_panic(expected = "a removed node takes reports")]
+fn known_issue_lost_majority_without_a_log_takes_reports_after_eight_minutes() {
+    let simulation = start_lost_majority(true);
+    let view = &simulation.hosts[&VICTIMS[0]].process.as_ref().unwrap().view;
+    let result = view.check_direct_report(Epoch::new(1));
+    assert!(result.is_err(), "a removed node takes reports");
+}
+
 /// Registers a metric while the survivor is down, and damages the other metadata logs at `loss_ms`.
 /// Returns the metric after the recovery.
 fn lose_metadata_logs(simulation: &mut Simulation, loss_ms: u64) -> Metric {

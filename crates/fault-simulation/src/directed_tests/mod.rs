@@ -10,6 +10,7 @@ mod failing_files;
 mod forced_closes;
 mod health;
 mod idle_epochs;
+mod known_issues;
 mod log_replay;
 mod log_streams;
 mod logged_facts;

@@ -111,8 +111,8 @@ fn follower_catches_up_over_a_link_on_which_an_append_takes_seconds() {
 }
 
 /// The floor of the throttle is 32 KiB/s here, and 16 MiB/s in production.
-#[test]
-fn follower_below_the_floor_of_the_throttle_catches_up_only_after_the_load() {
+/// Checks that the rebuild of a follower below it does not stall the cluster.
+fn start_follower_below_floor() -> Simulation {
     // Readers would add their deadline of 30 s, which a leader on that link misses.
     let mut scenario = create_scaled_scenario(Profile::Overlapping);
     // A close would end the rebuild.
@@ -132,8 +132,20 @@ fn follower_below_the_floor_of_the_throttle_catches_up_only_after_the_load() {
         actual_count > expected_count / 2,
         "{actual_count} of {expected_count}"
     );
-    let status = simulation.fetch_status().unwrap();
-    assert_eq!(status.epochs[0].tolerated_failure_count, 0);
+    simulation
+}
+
+#[test]
+#[should_panic(expected = "expected that the replicas are rebuilt")]
+fn known_issue_follower_below_the_floor_of_the_throttle_never_catches_up_under_load() {
+    start_follower_below_floor().wait_for_status("the replicas are rebuilt", 80_000, |status| {
+        status.epochs[0].tolerated_failure_count == 1
+    });
+}
+
+#[test]
+fn follower_below_the_floor_of_the_throttle_catches_up_after_the_load() {
+    let mut simulation = start_follower_below_floor();
     simulation.stop_faults();
     simulation.network.shared_bytes_per_ms.clear();
     simulation.network.bytes_per_ms.insert(FAULTY_NODE, 20);

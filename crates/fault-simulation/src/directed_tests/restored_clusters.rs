@@ -43,9 +43,8 @@ fn old_copy_marks_the_epochs_that_it_lacks_after_their_grace_period() {
 }
 
 /// The disks equal those of a crash at the time of the copies, followed by a move of all
-/// directories. This is a limit in `docs/fault-model.md`.
-#[test]
-fn restore_of_all_nodes_loses_only_the_later_reports_and_is_not_marked() {
+/// directories. Checks that the earlier reports count, and returns whether all do or the epoch is marked.
+fn restore_all_nodes() -> bool {
     let mut simulation = start_without_log(create_outage_scenario(40));
     simulation.run_for(5000);
     let nodes = [WITNESS, RESTORED_NODE, LAGGING_NODE, COLLECTOR];
@@ -66,9 +65,23 @@ fn restore_of_all_nodes_loses_only_the_later_reports_and_is_not_marked() {
         (tracked.acknowledged_ms).is_some_and(|time_ms| !lost_ms.contains(&time_ms))
     });
     assert!(
-        (retained_count..acknowledged_count).contains(&counters.accepted),
-        "accepted={}, expected {retained_count}..{acknowledged_count}",
+        (retained_count..=acknowledged_count).contains(&counters.accepted),
+        "accepted={}, expected {retained_count}..={acknowledged_count}",
         counters.accepted
     );
-    assert!(!simulation.is_incomplete(Epoch::new(0)));
+    counters.accepted == acknowledged_count || simulation.is_incomplete(Epoch::new(0))
+}
+
+#[test]
+fn restore_of_all_nodes_keeps_the_reports_from_before_the_copies() {
+    restore_all_nodes();
+}
+
+#[test]
+#[should_panic(expected = "P1: acknowledged reports are lost without a mark")]
+fn known_issue_restore_of_all_nodes_is_not_marked() {
+    assert!(
+        restore_all_nodes(),
+        "P1: acknowledged reports are lost without a mark"
+    );
 }

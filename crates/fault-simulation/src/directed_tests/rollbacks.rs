@@ -413,7 +413,7 @@ fn short_partition_does_not_restart_the_wait_after_a_power_loss() {
 }
 
 /// Only an object without a position is lost, so the disk votes and the replay submits it again. The
-/// log equals that of a crash before the object's commit. This is a limit in `docs/fault-model.md`.
+/// log equals that of a crash before the object's commit. The vote itself is a known issue.
 #[test]
 fn restore_that_lacks_only_the_last_objects_loses_nothing() {
     let cases = [FileCopy, BlockSnapshot, MountedSnapshot]
@@ -1174,6 +1174,16 @@ fn old_copy_marks_a_started_epoch_although_the_clocks_of_all_nodes_are_behind() 
 #[test]
 fn old_copy_loses_nothing_although_the_clocks_of_all_servers_are_behind() {
     finish_without_loss(restore_with_clocks_behind(start_without_readers, -40_000));
+}
+
+#[test]
+#[should_panic(expected = "P1: acknowledged reports are lost without a mark")]
+fn known_issue_clocks_behind_on_all_servers_hide_an_old_copy() {
+    let mut simulation = restore_with_clocks_behind(start_without_log, -40_000);
+    assert!(
+        simulation.is_incomplete(Epoch::new(1)),
+        "P1: acknowledged reports are lost without a mark"
+    );
 }
 
 /// The witness has saved no later log position of node 2, and discards the log that has the later reports.
