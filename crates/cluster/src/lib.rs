@@ -83,6 +83,7 @@ mod version;
 
 pub use boot::{NodeError, NodeOptions, initialize_disk};
 pub use event::{Action, Event, Reply};
+pub use facts::read_recovery_public_key;
 pub use ids::{LogId, RaftGroupId};
 pub use job::{Job, JobQueue, JobResult, execute_job};
 pub use node::Node;

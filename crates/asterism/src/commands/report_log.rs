@@ -78,7 +78,13 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         .peekable();
     let is_first_store = former_sections.peek().is_none();
     let is_replaced = !former_sections.all(|former| is_same_store(former, &section));
-    (location.check_store(is_first_store || is_replaced && replace_lost)).await?;
+    // A directory from before the first `report-log set` may have been restored with the key.
+    let is_own_store = match own_key.filter(|_| is_first_store) {
+        Some(key) => location.has_log_of(key).await,
+        None => false,
+    };
+    let must_be_unused = is_first_store && !is_own_store || is_replaced && replace_lost;
+    location.check_store(must_be_unused).await?;
     ensure!(
         !is_replaced || replace_lost,
         "the nodes have another report log, and a new one would lack their epochs; to move it, stop \

@@ -3,6 +3,8 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use asterism_cluster::read_recovery_public_key;
+use asterism_envelope::EnvelopeKey;
 use asterism_report_log::{
     DEFAULT_REGION, ReportLogConfig, S3Config, StoreRequest, StoreResponse, UnsuitableBucket,
 };
@@ -145,6 +147,14 @@ impl LogLocation {
         }
     }
 
+    /// Returns whether the store has the log of the cluster with `recovery_public_key`.
+    pub async fn has_log_of(&self, recovery_public_key: EnvelopeKey) -> bool {
+        let Ok(store) = self.to_operator_config().open_store() else {
+            return false;
+        };
+        read_recovery_public_key(&*store).await == Ok(Some(recovery_public_key))
+    }
+
     /// Refuses a store that cannot hold the log. It only warns if it cannot reach a bucket, to which
     /// only the nodes may have access.
     pub async fn check_store(&self, must_be_unused: bool) -> Result<()> {
@@ -174,7 +184,8 @@ impl LogLocation {
                 config.open_store()?.execute_request(request).await?
                     == StoreResponse::Entries(Vec::new()),
                 "the store has the report log of another cluster in {prefix}/, expected an unused \
-                 directory or prefix"
+                 directory or prefix; to continue that cluster, restore its directory with its \
+                 recovery-key.json"
             );
         }
         Ok(())

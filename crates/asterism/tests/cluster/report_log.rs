@@ -242,3 +242,30 @@ async fn cluster_without_a_log_raises_a_cause_until_it_is_set() {
     };
     wait_until_equal("a new epoch has a stream", has_stream, true).await;
 }
+
+#[tokio::test]
+async fn directory_without_the_section_is_attached_only_to_the_log_of_its_recovery_key() {
+    let mut cluster = TestCluster::new(TestDirectory::new());
+    cluster.directory.initialize_cluster("").await;
+    cluster.start_missing_processes().await;
+    let snapshot_path = (cluster.directory).get_path("report-log/facts/00000000000000000001");
+    let has_snapshot = async || snapshot_path.exists();
+    wait_until_equal("the log has a snapshot", has_snapshot, true).await;
+    let directory = &cluster.directory;
+    for name in TestCluster::NODE_NAMES {
+        let path = format!("{name}/config.toml");
+        let mut config: toml::Table = directory.read_file(&path).parse().unwrap();
+        config.remove("report_log").unwrap();
+        (config["cluster"].as_table_mut().unwrap()).remove("recovery_public_key");
+        directory.write_file(&path, &config.to_string());
+    }
+    let key_file = directory.read_file("recovery-key.json");
+    fs::remove_file(directory.get_path("recovery-key.json")).unwrap();
+    let command = format!(
+        "report-log set {}",
+        directory.get_path("report-log").display()
+    );
+    directory.assert_failure(&command, "another cluster").await;
+    directory.write_file("recovery-key.json", &key_file);
+    directory.run_command(&command).await;
+}

@@ -78,11 +78,13 @@ define_codes! {
         "Give this cluster an empty directory or prefix in `[report_log]`. To continue the other \
          cluster instead, restore its cluster directory and run `asterism recover`.";
     ReportLogFailing = "report_log_failing", Critical Condition,
-        "Repair the store, its credentials, the network or the node's `[report_log]`. The relays keep \
-         their uploads meanwhile. If the store is lost for good, run `asterism report-log set \
-         --replace-lost` with an empty one, restart each node in turn, and run `asterism recover`.";
+        "Repair the store, its credentials, the network or the node's `[report_log]`, or enlarge the \
+         store if it is full. The relays keep their uploads meanwhile. If the store is lost for good, \
+         run `asterism report-log set --replace-lost` with an empty one, restart each node in turn, \
+         and run `asterism recover`.";
     FactsNotLogged = "facts_not_logged", Critical Condition,
-        "Repair the store of the report log. If the message names a damaged object, delete it.";
+        "Repair the store of the report log, or enlarge it if it is full. Delete an object only if the \
+         message names it as damaged.";
     ReportLogUnreadable = "report_log_unreadable", Critical Condition,
         "Repair or restore the object in the store. If it is lost for good, give it up with \
          `asterism epoch force-close`, which marks the epoch, and keeps all other reports.";

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use asterism_cluster_api::RecoveryKey;
+use asterism_envelope::EnvelopeKey;
 use asterism_protocol::Epoch;
-use asterism_report_log::{StoreRequest, StoreResponse};
+use asterism_report_log::{Store, StoreRequest, StoreResponse};
 
 use super::objects::{self, Snapshot};
 
@@ -122,4 +123,15 @@ fn create_list_request(start_after: Option<String>) -> StoreRequest {
         start_after,
         max_count: PAGE_SIZE,
     }
+}
+
+/// Returns the public recovery key in the last snapshot of `store`, which shows whose log it is.
+pub async fn read_recovery_public_key(store: &dyn Store) -> Result<Option<EnvelopeKey>, String> {
+    let (mut loader, request) = FactLoader::start(LoggedFacts::default(), 0, None);
+    let mut next_request = Some(request);
+    while let Some(request) = next_request {
+        let result = store.execute_request(request).await;
+        next_request = loader.handle_response(result.map_err(|error| error.to_string())?)?;
+    }
+    Ok((loader.facts.snapshot).and_then(|snapshot| snapshot.recovery_public_key))
 }

@@ -13,6 +13,7 @@ mod recipients;
 mod result_audit;
 mod result_uploader;
 
+pub use loader::read_recovery_public_key;
 pub(crate) use loader::{FactLoader, LoggedFacts};
 pub(crate) use logger::FactLogger;
 pub(crate) use objects::{format_keys_prefix, is_wrapped_key_of};

@@ -1,6 +1,6 @@
 //! Routes each message to the component that handles it, and each response to its caller.
 
-use asterism_cluster_api::{AdminCommand, EpochState, NodeCommand, NodeId, Unavailable};
+use asterism_cluster_api::{AdminCommand, NodeCommand, NodeId, Unavailable};
 use asterism_storage::FormatVersion;
 use bytes::Bytes;
 
@@ -324,10 +324,8 @@ impl Node {
             Request::ReplayInput(input) => {
                 let metadata = self.sync.metadata().ok_or(Unavailable::NotReady)?;
                 let record = (input.group.epoch()).and_then(|epoch| metadata.epochs.get(&epoch));
-                // Only the close frees space, and it waits for the last few objects.
-                if !record
-                    .is_some_and(|own| own.state == EpochState::Closing && !own.is_rebuilding())
-                {
+                // Reads wait for a check, and only the close frees space. Both replay a few objects.
+                if record.is_none_or(|own| own.is_rebuilding()) {
                     replicas.check_intake_space(&self.disk, input.group)?;
                 }
                 let metrics = &metadata.metrics;

@@ -7,13 +7,14 @@
 //! | Module | Runs on | Job |
 //! |---|---|---|
 //! | `coordinator`, `plan`, `barrier` | The metadata leader | Assigns the objects, and ends the replay |
-//! | `worker` | Each node with a collector | Reads objects and commits their reports |
+//! | `worker`, `sealed_intake` | Each node; in a rebuild, each with a collector | Reads objects and commits their reports |
 //! | `secrets` | Each shard's leader | Logs the revealed secrets |
 //! | This one | Each shard's leader | Checks the positions that a replay has recorded |
 
 mod barrier;
 mod coordinator;
 mod plan;
+mod sealed_intake;
 mod secrets;
 mod worker;
 

@@ -15,6 +15,7 @@ use asterism_storage::MemoryAccount;
 use bytes::Bytes;
 use rand::RngExt;
 
+use super::sealed_intake::encode_batch;
 use super::secrets::{has_secrets, open_secrets};
 use super::{Assignment, RebuildCall, RebuildInputs, ReplayInput, ReplayReport};
 use crate::calls::Continuation;
@@ -88,7 +89,7 @@ impl Worker {
             (task.caller, task.request_ms) = (caller, now_ms);
             return Ok(());
         }
-        if !inputs.sync.is_ready() || !self.has_collector(now_ms) || lacks_store(context) {
+        if !inputs.sync.is_ready() || lacks_store(context) {
             return Err(Unavailable::NotReady);
         }
         let task = Task {
@@ -102,6 +103,11 @@ impl Worker {
             inputs: BTreeMap::new(),
             report: ReplayReport::default(),
         };
+        if !self.has_collector(now_ms)
+            && (task.get_record(inputs)).is_none_or(|(_, record)| record.is_rebuilding())
+        {
+            return Err(Unavailable::NotReady);
+        }
         self.tasks.insert(context.calls.allocate_id(), task);
         Ok(())
     }
@@ -191,26 +197,10 @@ impl Worker {
         };
         task.open_batches.remove(&batch_id);
         let metadata = task.get_record(inputs).map(|(metadata, _)| metadata);
-        let identity =
-            metadata.and_then(|own| own.get_shard_identity(task.assignment.epoch, ShardId(0)));
-        let (Some(output), Some(identity), Some(metadata)) = (output, identity, metadata) else {
-            return self.fail_task(context, task_id);
-        };
-        task.report.has_damage |= output.has_damage;
-        task.report.has_unopened_object |= output.has_damage;
-        let parts = split_intake(
-            &output.intake,
-            &identity,
-            &metadata.metrics,
-            context.tuning.intake_part_bytes as usize,
-        );
-        let parts = parts.map_or(vec![(None, output.intake)], |parts| {
-            Vec::from_iter(parts.into_iter().map(|(shard, part)| (Some(shard), part)))
-        });
-        for (shard, part) in parts {
-            if !part.is_empty() {
-                task.add_input(context, shard, output.metric_count, false, part);
-            }
+        let result = (output.zip(metadata))
+            .and_then(|(output, metadata)| task.add_output(context, metadata, output));
+        if result.is_none() {
+            self.fail_task(context, task_id);
         }
     }
 
@@ -253,7 +243,7 @@ impl Worker {
             return;
         }
         let now_ms = context.now_ms();
-        let can_replay = self.has_collector(now_ms) && !lacks_store(context);
+        let (has_collector, has_store) = (self.has_collector(now_ms), !lacks_store(context));
         let mut read_count = self
             .tasks
             .values()
@@ -264,7 +254,12 @@ impl Worker {
         let limit_bytes = context.budget.get_memory_limit_bytes(MemoryUse::Replay) as usize;
         self.tasks.retain(|&task_id, task| {
             let state = task.get_record(inputs);
-            let state = state.filter(|_| can_replay && now_ms < task.request_ms + TASK_TIMEOUT_MS);
+            let state = state.filter(|(_, record)| {
+                (has_collector || !record.is_rebuilding())
+                    && has_store
+                    && now_ms < task.request_ms + TASK_TIMEOUT_MS
+                    && (has_collector || task.open_batches.is_empty())
+            });
             let Some((metadata, record)) = state else {
                 context.send_response(task.caller, Response::Failed(Unavailable::NotReady));
                 return false;
@@ -281,6 +276,12 @@ impl Worker {
             {
                 self.last_collector_ms = Some(now_ms);
                 reply(task.take_batch(context, metadata, record));
+            }
+            if !has_collector && task.is_batch_due() {
+                let batch = task.take_batch(context, metadata, record);
+                task.open_batches.remove(&batch.id);
+                let output = encode_batch(batch, &metadata.metrics, &record.hash_key);
+                (task.add_output(context, metadata, output)).expect("the metadata has the epoch");
             }
             task.send_inputs(context, inputs, task_id, record);
             let is_finished = task.is_finished();
@@ -404,6 +405,33 @@ impl Task {
             metric_count: metadata.metrics.len() as u32,
             objects: Box::new(objects.into_iter().map(open_reports)),
         }
+    }
+
+    /// Returns `None` if `metadata` lacks the epoch.
+    fn add_output(
+        &mut self,
+        context: &mut Context,
+        metadata: &Metadata,
+        output: ReplayOutput,
+    ) -> Option<()> {
+        let identity = metadata.get_shard_identity(self.assignment.epoch, ShardId(0))?;
+        self.report.has_damage |= output.has_damage;
+        self.report.has_unopened_object |= output.has_damage;
+        let parts = split_intake(
+            &output.intake,
+            &identity,
+            &metadata.metrics,
+            context.tuning.intake_part_bytes as usize,
+        );
+        let parts = parts.map_or(vec![(None, output.intake)], |parts| {
+            Vec::from_iter(parts.into_iter().map(|(shard, part)| (Some(shard), part)))
+        });
+        for (shard, part) in parts {
+            if !part.is_empty() {
+                self.add_input(context, shard, output.metric_count, false, part);
+            }
+        }
+        Some(())
     }
 
     fn add_input(

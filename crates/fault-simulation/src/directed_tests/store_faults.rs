@@ -51,6 +51,14 @@ fn wait_for_deletion(simulation: &mut Simulation, timeout_ms: u64) {
     });
 }
 
+fn wait_for_read(simulation: &mut Simulation) {
+    simulation.start_readers();
+    let read_count = simulation.summary.read_count;
+    simulation.run_until("a read succeeds", 30_000, |simulation| {
+        simulation.summary.read_count > read_count
+    });
+}
+
 fn wait_for_cause(simulation: &mut Simulation, code: CauseCode) -> Cause {
     simulation.wait_for_status("the cause is listed", 40_000, |status| {
         status.health.find_cause(code).is_some()
@@ -174,11 +182,7 @@ fn reads_resume_after_a_joint_restart_without_the_store_on_one_node() {
         inject_fault(&mut simulation);
         simulation.run_for(1000);
         simulation.restart_nodes();
-        simulation.start_readers();
-        let read_count = simulation.summary.read_count;
-        simulation.run_until("a read succeeds", 30_000, |simulation| {
-            simulation.summary.read_count > read_count
-        });
+        wait_for_read(&mut simulation);
     });
 }
 
@@ -322,4 +326,51 @@ fn damaged_part_from_an_interrupted_upload_is_replaced_before_the_close() {
     let expected = run_until_close(&[]);
     let damaged_part = (expected[0].0.clone(), expected[0].1.slice(..20));
     assert!(run_until_close(&[damaged_part]) == expected);
+}
+
+#[test]
+fn check_and_close_need_no_collector() {
+    let mut simulation = start_loaded_cluster(30);
+    (simulation.hosts.values_mut()).for_each(|host| host.has_collector = false);
+    simulation.restart_nodes();
+    wait_for_read(&mut simulation);
+    wait_for_deletion(&mut simulation, 40_000);
+    finish_without_loss(simulation);
+}
+
+#[test]
+fn check_after_a_joint_restart_ends_although_the_disks_are_below_their_reserve() {
+    let mut simulation = start_loaded_cluster(300);
+    for host in simulation.hosts.values() {
+        (host.disk).set_capacity(Some(host.disk.get_used_bytes() + (6 << 20)));
+    }
+    wait_for_cause(&mut simulation, CauseCode::DiskFull);
+    simulation.restart_nodes();
+    wait_for_read(&mut simulation);
+}
+
+/// Returns a cluster whose store has no space left.
+fn start_with_full_store() -> Simulation {
+    let mut simulation = start_loaded_cluster(20);
+    let objects = simulation.store.memory.objects.values();
+    simulation.store.capacity_bytes = Some(objects.map(Bytes::len).sum());
+    simulation
+}
+
+#[test]
+fn close_on_a_full_store_waits_with_a_cause_until_the_store_is_enlarged() {
+    let mut simulation = start_with_full_store();
+    simulation.run_for(60_000);
+    let cause = wait_for_cause(&mut simulation, CauseCode::FactsNotLogged);
+    assert!(cause.message.contains("writing "), "{cause:?}");
+    simulation.store.capacity_bytes = None;
+    wait_for_deletion(&mut simulation, 30_000);
+    finish_without_loss(simulation);
+}
+
+/// The close would free the store, but must write its snapshots and results first.
+#[test]
+#[should_panic(expected = "expected that the epoch is deleted")]
+fn known_issue_close_frees_a_full_store() {
+    wait_for_deletion(&mut start_with_full_store(), 120_000);
 }

@@ -28,6 +28,8 @@ pub(crate) struct Host {
     pub memory_budget_mib: Option<usize>,
     pub expects_relays: bool,
     pub has_report_log: bool,
+    /// Whether the node opens replayed reports, from its next start on.
+    pub has_collector: bool,
     /// Replaces the scenario's key from the next start on.
     pub recovery_key: Option<RecoveryKey>,
     pub paused_until_ms: u64,
@@ -70,6 +72,7 @@ impl Host {
             memory_budget_mib: None,
             expects_relays: false,
             has_report_log: true,
+            has_collector: true,
             recovery_key: None,
             paused_until_ms: 0,
             job_duration_ms: Self::JOB_DURATION_MS,
@@ -179,7 +182,9 @@ impl Simulation {
             peers: BTreeSet::new(),
         });
         self.tick_process(id);
-        self.take_replay_batch(id);
+        if self.hosts[&id.0].has_collector {
+            self.take_replay_batch(id);
+        }
     }
 
     fn tick_process(&mut self, id: ProcessId) {

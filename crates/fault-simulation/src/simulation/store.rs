@@ -25,6 +25,8 @@ pub(crate) struct LogStore {
     pub node_outages: BTreeMap<NodeId, StoreOutage>,
     /// Each read of these objects fails, as after a checksum error in the store.
     pub unreadable_keys: BTreeSet<String>,
+    /// A write fails if the objects would then exceed this size.
+    pub capacity_bytes: Option<usize>,
     /// The earliest time at which a throttled store serves another request.
     next_admission_ms: u64,
     /// The upper bound on the delay of a request, and on that of its response.
@@ -60,6 +62,7 @@ impl LogStore {
             outage: None,
             node_outages: BTreeMap::new(),
             unreadable_keys: BTreeSet::new(),
+            capacity_bytes: None,
             next_admission_ms: 0,
             max_delay_ms: 2,
             next_object_delay_ms: None,
@@ -90,6 +93,14 @@ impl LogStore {
                 Some(StoreResponse::NotFound)
             }
             (_, StoreRequest::Read { key }) if self.unreadable_keys.contains(&key) => None,
+            (_, StoreRequest::Create { content, .. })
+                if self.capacity_bytes.is_some_and(|capacity_bytes| {
+                    let objects = memory.objects.values().chain([&content]);
+                    objects.map(|own| own.len()).sum::<usize>() > capacity_bytes
+                }) =>
+            {
+                None
+            }
             (None | Some(StoreOutage::ResponsesLost), request) => {
                 Some(memory.execute_request(request)).filter(|_| outage.is_none())
             }
