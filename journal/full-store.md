@@ -1,0 +1,15 @@
+# A full store does not free itself (open)
+
+**Found by** an independent, model-run test.
+
+**Symptom.** The open epoch's objects filled the store's volume of 16 MiB. The epoch was not closed 120 s after its grace period, although its close would have emptied the store.
+
+**Cause.** A close writes a snapshot, a marker, the result files and another snapshot before it may delete anything.
+
+**What was considered.** None of these was built.
+
+- A reserve object that the close deletes first. It would need the size of the result files, which is unknown in advance, and the writers of the next epoch would take the freed space unless all nodes paused.
+- Deleting the reports before the results are logged. The loss of all disks in that interval would then lose the epoch.
+
+**State.** Nothing is lost: reports are refused, and the close waits with a cause that names the failed write. Its remedy says to enlarge the store, after which the close ends by itself.
+`close_on_a_full_store_waits_with_a_cause_until_the_store_is_enlarged` tests that, and `known_issue_close_frees_a_full_store` is expected to fail.
