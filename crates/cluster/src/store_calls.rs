@@ -13,7 +13,7 @@ use std::sync::{Arc, LazyLock};
 
 use asterism_report_log::{StoreError, StoreRequest, StoreResponse};
 
-pub(crate) use self::access::StoreAccess;
+pub(crate) use self::access::{StoreAccess, StorePing};
 use crate::event::Action;
 use crate::facts::OwnerCheck;
 use crate::rebuild::RebuildCall;
@@ -96,7 +96,7 @@ impl StoreContinuation {
         !self.accepts_unreadable()
             && !matches!(
                 self,
-                Self::Facts(_) | Self::Recovery { .. } | Self::Download { .. }
+                Self::Facts(_) | Self::Recovery { .. }
             )
     }
 
@@ -106,6 +106,7 @@ impl StoreContinuation {
         matches!(
             self,
             Self::DiskCheck { .. }
+                | Self::Download { .. }
                 | Self::Rebuild(RebuildCall::Scan { .. } | RebuildCall::Read { .. })
         )
     }
@@ -295,6 +296,10 @@ impl StoreCallTable {
         let (call_id, message) = self.calls.iter().find_map(|(&call_id, call)| {
             let duration_ms = call.continuation.get_retry_duration_ms()?;
             let failure = self.get_failure(call)?;
+            // While the store answers, the read goes on until it counts as unreadable.
+            if call.continuation.accepts_unreadable() && self.access.get_failure().is_none() {
+                return None;
+            }
             (now_ms >= failure.since_ms + duration_ms && !self.running.contains_key(&call_id))
                 .then(|| (call_id, failure.message.clone()))
         })?;

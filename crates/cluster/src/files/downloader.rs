@@ -224,7 +224,7 @@ impl Downloader {
     }
 
     /// Converts a part of a result file into the response that a peer would send. `response` is
-    /// `None` if the read keeps failing.
+    /// `None` during an outage of the store.
     pub fn handle_store_response(
         &mut self,
         context: &mut Context,
@@ -239,7 +239,11 @@ impl Downloader {
         if let (Some(_), None, Purpose::Result(result)) =
             (&response, &part, self.downloads[&download_id].purpose)
         {
-            targets.results.record_unlogged_result(result);
+            let read_error = match &response {
+                Some(StoreResponse::Unreadable(error)) => Some(error.clone()),
+                _ => None,
+            };
+            targets.results.record_unlogged_result(result, read_error);
         }
         let response = match part {
             None => Response::Failed(Unavailable::ResultMissing),

@@ -44,7 +44,8 @@ pub(crate) struct ResultStore {
     /// The peers whose last answer was that they have no copy of a missing file.
     refusals: BTreeSet<(ResultId, NodeId)>,
     /// The missing files of which the report log has proved to lack a part, or to have a damaged one.
-    unlogged_results: BTreeSet<ResultId>,
+    /// An unreadable part counts too, and has its error.
+    unlogged_results: BTreeMap<ResultId, Option<String>>,
     open_files: VecDeque<(ResultId, Arc<ResultFile>)>,
 }
 
@@ -204,7 +205,7 @@ impl ResultStore {
         self.diverged_results = diverged;
         self.refusals
             .retain(|(result, _)| self.missing_results.contains(result));
-        (self.unlogged_results).retain(|result| self.missing_results.contains(result));
+        (self.unlogged_results).retain(|result, _| self.missing_results.contains(result));
         // A backup may be damaged, and the intact files of an epoch take effect together.
         let unverified_epochs =
             BTreeSet::from_iter(self.unverified_results.iter().map(|result| result.epoch));
@@ -367,12 +368,23 @@ impl ResultStore {
         self.refusals.insert((result, source))
     }
 
-    pub fn record_unlogged_result(&mut self, result: ResultId) {
-        self.unlogged_results.insert(result);
+    pub fn record_unlogged_result(&mut self, result: ResultId, read_error: Option<String>) {
+        self.unlogged_results.insert(result, read_error);
     }
 
-    pub fn unlogged_results(&self) -> &BTreeSet<ResultId> {
-        &self.unlogged_results
+    pub fn list_unlogged_results(&self) -> BTreeSet<ResultId> {
+        self.unlogged_results.keys().copied().collect()
+    }
+
+    pub fn list_unreadable_causes(&self) -> impl Iterator<Item = Cause> {
+        self.unlogged_results.iter().filter_map(|(result, error)| {
+            let message = format!(
+                "The store fails to return a part of a result file that the nodes lack, while it \
+                 answers other requests. The error is {}",
+                error.as_ref()?
+            );
+            Some(Cause::new(CauseCode::ReportLogUnreadable, message).with_epochs([result.epoch]))
+        })
     }
 
     pub fn forget_refusal(&mut self, result: ResultId, source: NodeId) {

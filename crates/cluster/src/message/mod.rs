@@ -26,6 +26,7 @@ use crate::ids::{DiskId, LogId, LogPositions, RaftGroupId, ReplicaId};
 use crate::metadata::{LogChange, Loss, Metadata, NodeReport, RebuildChange, ResultId, Tombstone};
 use crate::rebuild::{Assignment, ReplayInput, ReplayReport};
 use crate::recovery::{Generation, RecoveryRequest, RecoveryResponse};
+use crate::store_calls::StorePing;
 use crate::stored::encode_value;
 
 #[derive(Serialize, Deserialize)]
@@ -277,9 +278,8 @@ pub(crate) struct Ping {
     /// See [`crate::peers::PeerTable::link_penalty`].
     #[serde(default, with = "asterism_storage::since_v4")]
     pub link_penalty: u16,
-    /// See [`crate::store_calls::StoreAccess::get_success_age_ms`].
     #[serde(default, with = "asterism_storage::since_v6")]
-    pub store_success_age_ms: Option<u64>,
+    pub store: StorePing,
 }
 
 /// What a replica that makes progress tells the other replicas of its group.

@@ -34,10 +34,9 @@ impl Node {
         }
         let is_enabled = self.sync.metadata().is_some_and(|own| own.facts.is_enabled);
         let now_ms = context.now_ms();
-        let peer_success_ms = (self.peers.find_store_success_ms(now_ms))
-            .filter(|_| context.has_report_log || is_enabled);
-        let access = &mut context.store_calls.access;
-        access.observe_peers(peer_success_ms, !context.has_report_log, now_ms);
+        let pings = self.peers.iterate_store_pings(now_ms);
+        let pings = Vec::from_iter(pings.filter(|_| context.has_report_log || is_enabled));
+        (context.store_calls.access).observe_peers(&pings, !context.has_report_log, now_ms);
         self.poll_store_calls();
     }
 

@@ -12,6 +12,7 @@ use crate::event::Action;
 use crate::ids::{DiskId, LogId, RaftGroupId, ReplicaId};
 use crate::message::{Message, Ping, ReplicaProgress, RollbackCheck};
 use crate::metadata::{Metadata, Placement};
+use crate::store_calls::StorePing;
 use crate::time::Interval;
 use crate::version::OLDEST_PEER_VERSION;
 
@@ -138,16 +139,14 @@ impl PeerTable {
         replicas.map(|(_, own)| own.rate_bytes_per_s).sum()
     }
 
-    /// Returns the start of the latest successful probe among the peers that can use the store.
-    pub fn find_store_success_ms(&self, now_ms: u64) -> Option<u64> {
-        let pings = (self.iterate_nodes()).filter_map(|node| self.get_ping(node, now_ms));
-        let ages_ms = pings
-            .filter_map(|(ping, age_ms)| Some(age_ms.saturating_add(ping.store_success_age_ms?)));
-        Some(now_ms.saturating_sub(ages_ms.min()?))
+    /// Yields what each peer that is up has last reported of the store, with the age of that ping.
+    pub fn iterate_store_pings(&self, now_ms: u64) -> impl Iterator<Item = (StorePing, u64)> {
+        let pings = (self.iterate_nodes()).filter_map(move |node| self.get_ping(node, now_ms));
+        pings.map(|(ping, age_ms)| (ping.store, age_ms))
     }
 
     pub fn has_store_access(&self, node: NodeId, now_ms: u64) -> bool {
-        (self.get_ping(node, now_ms)).is_some_and(|(ping, _)| ping.store_success_age_ms.is_some())
+        (self.get_ping(node, now_ms)).is_some_and(|(ping, _)| ping.store.has_access())
     }
 
     pub fn is_up(&self, node: NodeId, now_ms: u64) -> bool {

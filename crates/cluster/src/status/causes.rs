@@ -42,6 +42,7 @@ impl Inspector<'_> {
         HealthReport {
             causes: own_causes
                 .chain(self.list_shard_causes())
+                .chain(self.results.list_unreadable_causes())
                 .chain(self.replayer.list_causes(self.sync))
                 .chain(
                     self.sync

@@ -43,8 +43,7 @@ impl Inspector<'_> {
             led_groups: self.replicas.list_led_groups(),
             generations: self.replicas.list_generations(),
             link_penalty: self.peers.link_penalty(),
-            store_success_age_ms: (self.context.store_calls.access)
-                .get_success_age_ms(self.now_ms()),
+            store: (self.context.store_calls.access).create_ping(self.now_ms()),
             report: None,
             rollback: Default::default(),
         };
@@ -84,7 +83,7 @@ impl Inspector<'_> {
             tombstone: state.tombstone.clone(),
             replicas: replicas.collect(),
             results: self.results.iterate_stored().collect(),
-            unlogged_results: self.results.unlogged_results().clone(),
+            unlogged_results: self.results.list_unlogged_results(),
             key_counts: key_counts.clone(),
             awaited_nodes: self.rollback.awaited_nodes().clone(),
             unreadable_epochs: self.replayer.list_unreadable_epochs(),

@@ -1,8 +1,8 @@
 //! Whether this node can use the store at all, as opposed to one object that fails for every node.
 //!
-//! A probe reads a key that never exists, which takes a read and a listing. After a failed write it
-//! also writes, until a write succeeds. So a node with a read-only mount does not count as repaired
-//! merely because it has stopped writing.
+//! A probe reads a key that never exists, which takes a read and a listing. While any node's writes
+//! fail, each node's probe writes instead. So a node with a read-only mount does not count as
+//! repaired because it has stopped writing, and an idle node does not hide that the store is full.
 //!
 //! The pings carry each node's last success. A node is *isolated* if a peer's probe has succeeded
 //! between two of its own failures, which an outage of the whole store does not cause. It then fails
@@ -10,6 +10,7 @@
 
 use asterism_report_log::{CREATE_CHECK_KEY, StoreRequest};
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use super::StoreFailure;
 
@@ -21,6 +22,22 @@ const FAILURE_PROBE_INTERVAL_MS: u64 = 1000;
 const ISOLATION_DELAY_MS: u64 = 3000;
 const ABSENT_KEY: &str = "read-check";
 
+/// What a node tells its peers of its access. Each age counts from the start of the probe.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct StorePing {
+    /// The age of the last successful probe, unless requests fail now.
+    success_age_ms: Option<u64>,
+    /// Whether that probe was a write.
+    is_write_proven: bool,
+    has_write_failure: bool,
+}
+
+impl StorePing {
+    pub fn has_access(self) -> bool {
+        self.success_age_ms.is_some()
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct StoreAccess {
     probe: Probe,
@@ -29,6 +46,7 @@ pub(crate) struct StoreAccess {
     write_failure: Option<StoreFailure>,
     /// The start of the last probe that has succeeded.
     proven_ms: Option<u64>,
+    is_write_proven: bool,
     /// The starts of the first and the last probe that have failed since then.
     failed_probes_ms: Option<(u64, u64)>,
     /// The start of a peer's successful probe that has followed the first of those.
@@ -36,6 +54,7 @@ pub(crate) struct StoreAccess {
     /// When the probe last succeeded after it had failed for [`ISOLATION_DELAY_MS`].
     recovery_ms: u64,
     has_peer_access: bool,
+    has_peer_write_failure: bool,
     is_isolated: bool,
 }
 
@@ -69,9 +88,13 @@ impl StoreAccess {
         self.recovery_ms
     }
 
-    /// Returns the time since the start of the last successful probe, unless requests fail now.
-    pub fn get_success_age_ms(&self, now_ms: u64) -> Option<u64> {
-        Some(now_ms - self.proven_ms.filter(|_| self.get_failure().is_none())?)
+    pub fn create_ping(&self, now_ms: u64) -> StorePing {
+        let proven_ms = self.proven_ms.filter(|_| self.get_failure().is_none());
+        StorePing {
+            success_age_ms: proven_ms.map(|time_ms| now_ms - time_ms),
+            is_write_proven: self.is_write_proven,
+            has_write_failure: self.needs_write_probe(),
+        }
     }
 
     /// Returns whether this node cannot use the store although a peer can.
@@ -84,10 +107,17 @@ impl StoreAccess {
         !self.has_peer_access || self.is_proven_since(0)
     }
 
-    /// Takes the start of the latest probe among the peers that have access. `is_unconfigured` says
-    /// that this node has no `[report_log]`.
-    pub fn observe_peers(&mut self, success_ms: Option<u64>, is_unconfigured: bool, now_ms: u64) {
-        self.has_peer_access = success_ms.is_some();
+    /// Takes the ping of each peer with its age. `is_unconfigured` says that this node has no
+    /// `[report_log]`.
+    pub fn observe_peers(&mut self, pings: &[(StorePing, u64)], is_unconfigured: bool, now_ms: u64) {
+        self.has_peer_access = pings.iter().any(|(ping, _)| ping.has_access());
+        self.has_peer_write_failure = pings.iter().any(|(ping, _)| ping.has_write_failure);
+        // A peer's read says nothing of a write that fails here.
+        let comparable_pings =
+            (pings.iter()).filter(|(ping, _)| ping.is_write_proven || !self.needs_write_probe());
+        let ages_ms = comparable_pings
+            .filter_map(|(ping, age_ms)| Some(age_ms.saturating_add(ping.success_age_ms?)));
+        let success_ms = ages_ms.min().map(|age_ms| now_ms.saturating_sub(age_ms));
         self.peer_success_ms = (self.failed_probes_ms.zip(success_ms))
             .filter(|&((first_ms, _), success_ms)| success_ms > first_ms)
             .map(|(_, success_ms)| self.peer_success_ms.unwrap_or(success_ms));
@@ -109,7 +139,8 @@ impl StoreAccess {
             return None;
         }
         self.probe = Probe::Running { start_ms: now_ms };
-        self.is_write_probe = self.write_failure.is_some() && self.probe_failure.is_none();
+        self.is_write_probe =
+            self.needs_write_probe() || self.has_peer_write_failure && self.probe_failure.is_none();
         Some(match self.is_write_probe {
             true => StoreRequest::Create {
                 key: CREATE_CHECK_KEY.into(),
@@ -134,7 +165,10 @@ impl StoreAccess {
         }
         self.failed_probes_ms = result.is_err().then_some((first_failed_ms, start_ms));
         match result {
-            Ok(()) => (self.probe_failure, self.proven_ms) = (None, Some(start_ms)),
+            Ok(()) => {
+                (self.probe_failure, self.proven_ms) = (None, Some(start_ms));
+                self.is_write_proven = self.is_write_probe;
+            }
             // `record_failure` has it.
             Err(_) if self.is_write_probe => {}
             Err(message) => StoreFailure::record_error(&mut self.probe_failure, message, now_ms),
@@ -166,6 +200,11 @@ impl StoreAccess {
             StoreFailure::record_error(&mut self.write_failure, message.into(), now_ms);
             self.log_change(had_failure);
         }
+    }
+
+    /// Returns whether writes fail, and reads are not known to.
+    fn needs_write_probe(&self) -> bool {
+        self.write_failure.is_some() && self.probe_failure.is_none()
     }
 
     fn log_change(&self, had_failure: bool) {

@@ -122,6 +122,7 @@ fn run_with_each_node_fault(run_test: impl Fn(&dyn Fn(&mut Simulation)) + Sync) 
         Some(StoreOutage::Refused),
         Some(StoreOutage::Hung),
         Some(StoreOutage::NotFound),
+        Some(StoreOutage::ReadOnly),
         None,
     ];
     outages.into_par_iter().for_each(|outage| {
@@ -217,6 +218,43 @@ fn outage_of_the_whole_store_raises_a_cause_and_makes_no_node_unhealthy() {
                 assert!(simulation.hosts.keys().all(|&id| simulation.is_healthy(id)));
             }
         });
+}
+
+#[test]
+fn store_that_refuses_all_writes_makes_no_node_unhealthy_beside_idle_ones() {
+    // Without clients, only the leader writes.
+    let mut simulation = Simulation::new(create_outage_scenario(10));
+    simulation.run_for(5000);
+    simulation.store.outage = Some(StoreOutage::ReadOnly);
+    for _ in 0..40 {
+        simulation.run_for(1000);
+        let fault = Some(NodeFault::ReportLogUnreachable);
+        let mut nodes = simulation.hosts.keys();
+        assert!(nodes.all(|&id| simulation.get_health(id).unwrap().operator_fault != fault));
+    }
+    wait_for_cause(&mut simulation, CauseCode::ReportLogFailing);
+}
+
+#[test]
+fn unreadable_result_file_is_named_and_can_be_given_up() {
+    let mut simulation = start_loaded_cluster(20);
+    wait_for_deletion(&mut simulation, 30_000);
+    let mut keys = simulation.store.memory.objects.keys();
+    let key = keys.find(|key| key.starts_with("results/0/")).unwrap().clone();
+    simulation.store.unreadable_keys.insert(key.clone());
+    erase_all_disks(&mut simulation);
+    recover_cluster(&mut simulation);
+    let cause = wait_for_cause(&mut simulation, CauseCode::ReportLogUnreadable);
+    assert!(cause.message.contains(&key), "{cause:?}");
+    simulation.run_for(60_000);
+    let result = simulation.send_command(OTHER_NODE, AdminCommand::ForceClose(EPOCH));
+    assert_eq!(result, Some(Ok(())));
+    simulation.wait_for_status("only that file is given up", 10_000, |status| {
+        let shards = status.epochs[0].shards.iter();
+        status.epochs[0].is_incomplete
+            && shards.filter(|own| own.healthy_replicas.is_empty()).count() <= 1
+            && status.health.find_cause(CauseCode::ReportLogUnreadable).is_none()
+    });
 }
 
 #[test]

@@ -5,11 +5,12 @@ use rand::seq::IndexedRandom;
 
 use crate::simulation::{Simulation, StoreOutage};
 
-const OUTAGES: [StoreOutage; 5] = [
+const OUTAGES: [StoreOutage; 6] = [
     StoreOutage::Refused,
     StoreOutage::Hung,
     StoreOutage::ResponsesLost,
     StoreOutage::NotFound,
+    StoreOutage::ReadOnly,
     StoreOutage::Throttled,
 ];
 

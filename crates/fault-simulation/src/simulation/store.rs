@@ -49,6 +49,8 @@ pub(crate) enum StoreOutage {
     ResponsesLost,
     /// A proxy answers each request with status 404.
     NotFound,
+    /// Each write fails at once, and the other requests succeed.
+    ReadOnly,
     /// Serves one request per [`THROTTLED_INTERVAL_MS`] on average, and refuses the others.
     Throttled,
 }
@@ -83,6 +85,9 @@ impl LogStore {
             outage = None;
             self.next_admission_ms =
                 self.next_admission_ms.max(now_ms - THROTTLED_BURST_MS) + THROTTLED_INTERVAL_MS;
+        }
+        if outage == Some(StoreOutage::ReadOnly) && !matches!(request, StoreRequest::Create { .. }) {
+            outage = None;
         }
         let memory = match self.misconfigured_nodes.contains(&node) {
             true => &mut self.foreign_memory,
