@@ -93,11 +93,7 @@ impl StoreContinuation {
 
     /// Returns false if the component reports a failure itself, or can continue without the object.
     pub fn needs_cause(&self) -> bool {
-        !self.accepts_unreadable()
-            && !matches!(
-                self,
-                Self::Facts(_) | Self::Recovery { .. }
-            )
+        !self.accepts_unreadable() && !matches!(self, Self::Facts(_) | Self::Recovery { .. })
     }
 
     /// Returns whether the component can continue without an object, and so may get

@@ -3,7 +3,7 @@
 //! A file's name holds the SHA-256 of its content, and the metadata holds the digest that a
 //! majority wrote. So a node serves only a file that matches the committed close.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use asterism_cluster_api::{Cause, CauseCode, NodeId, Unavailable};

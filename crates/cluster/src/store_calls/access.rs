@@ -109,7 +109,12 @@ impl StoreAccess {
 
     /// Takes the ping of each peer with its age. `is_unconfigured` says that this node has no
     /// `[report_log]`.
-    pub fn observe_peers(&mut self, pings: &[(StorePing, u64)], is_unconfigured: bool, now_ms: u64) {
+    pub fn observe_peers(
+        &mut self,
+        pings: &[(StorePing, u64)],
+        is_unconfigured: bool,
+        now_ms: u64,
+    ) {
         self.has_peer_access = pings.iter().any(|(ping, _)| ping.has_access());
         self.has_peer_write_failure = pings.iter().any(|(ping, _)| ping.has_write_failure);
         // A peer's read says nothing of a write that fails here.

@@ -184,6 +184,12 @@ fn reads_resume_after_a_joint_restart_without_the_store_on_one_node() {
         simulation.run_for(1000);
         simulation.restart_nodes();
         wait_for_read(&mut simulation);
+        wait_for_acknowledgement(&mut simulation, 15_000);
+        erase_all_disks(&mut simulation);
+        recover_cluster(&mut simulation);
+        wait_for_rebuild_end(&mut simulation, 60_000);
+        repair_first_node(&mut simulation);
+        finish_without_loss(simulation);
     });
 }
 
@@ -240,7 +246,10 @@ fn unreadable_result_file_is_named_and_can_be_given_up() {
     let mut simulation = start_loaded_cluster(20);
     wait_for_deletion(&mut simulation, 30_000);
     let mut keys = simulation.store.memory.objects.keys();
-    let key = keys.find(|key| key.starts_with("results/0/")).unwrap().clone();
+    let key = keys
+        .find(|key| key.starts_with("results/0/"))
+        .unwrap()
+        .clone();
     simulation.store.unreadable_keys.insert(key.clone());
     erase_all_disks(&mut simulation);
     recover_cluster(&mut simulation);
@@ -253,7 +262,10 @@ fn unreadable_result_file_is_named_and_can_be_given_up() {
         let shards = status.epochs[0].shards.iter();
         status.epochs[0].is_incomplete
             && shards.filter(|own| own.healthy_replicas.is_empty()).count() <= 1
-            && status.health.find_cause(CauseCode::ReportLogUnreadable).is_none()
+            && status
+                .health
+                .find_cause(CauseCode::ReportLogUnreadable)
+                .is_none()
     });
 }
 

@@ -86,7 +86,8 @@ impl LogStore {
             self.next_admission_ms =
                 self.next_admission_ms.max(now_ms - THROTTLED_BURST_MS) + THROTTLED_INTERVAL_MS;
         }
-        if outage == Some(StoreOutage::ReadOnly) && !matches!(request, StoreRequest::Create { .. }) {
+        if outage == Some(StoreOutage::ReadOnly) && !matches!(request, StoreRequest::Create { .. })
+        {
             outage = None;
         }
         let memory = match self.misconfigured_nodes.contains(&node) {
