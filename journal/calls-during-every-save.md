@@ -13,3 +13,5 @@ Exempting only changes of totals in the core would have left the same loop for `
 **Tests.** `calls_during_every_save_do_not_block_a_delivery`, for Rust and for C.
 
 **Cost.** A C call during a save returns before it is applied, so a full queue is then reported by `FAILED`.
+
+**A gap,** found by an independent, model-run test of this fix. An event loop that also polled during its save still made 790 saves and no request in 20 s, because that poll applied the calls. It no longer does, and the C test polls there too.

@@ -40,6 +40,8 @@ pub struct AsterismClient {
     /// True from a save until the next request or wait. The core sends only what it has saved, so a
     /// call during each save would otherwise block it forever.
     is_saving: AtomicBool,
+    /// True from a save until its result. An event loop may poll meanwhile.
+    awaits_save_result: AtomicBool,
     /// By thread, so that a poll frees nothing that another thread is reading.
     buffers: Mutex<HashMap<ThreadId, ActionBuffers>>,
     calls: CallCounter,
@@ -55,6 +57,7 @@ impl AsterismClient {
             core: Mutex::new(core),
             deferred: Mutex::default(),
             is_saving: false.into(),
+            awaits_save_result: false.into(),
             buffers: Mutex::default(),
             calls: CallCounter::default(),
             fork_guard: Mutex::new(ForkGuard::new()?),
@@ -84,6 +87,9 @@ impl AsterismClient {
         let mut core = self.core.lock();
         // The time must not pass that of a deferred call.
         let deferred_ms = self.deferred.lock().first().map(|call| call.1);
+        if self.awaits_save_result.load(Relaxed) {
+            return Ok(core.poll_action(deferred_ms.map_or(now_ms, |time_ms| time_ms.min(now_ms))));
+        }
         let early_action = (deferred_ms.filter(|_| self.is_saving.load(Relaxed)))
             .map(|deferred_ms| core.poll_action(deferred_ms.min(now_ms)))
             .filter(|action| !matches!(action, Action::Wait(_)));
@@ -91,7 +97,9 @@ impl AsterismClient {
             (self.observe_uptime(self.apply_deferred(&mut core), now_ms)).poll_action(now_ms)
         });
         if !matches!(action, Action::Notify(_)) {
-            (self.is_saving).store(matches!(action, Action::SaveState(_)), Relaxed);
+            let is_save = matches!(action, Action::SaveState(_));
+            self.is_saving.store(is_save, Relaxed);
+            self.awaits_save_result.store(is_save, Relaxed);
         }
         Ok(action)
     }
@@ -383,7 +391,9 @@ pub extern "C" fn asterism_handle_save_result(
     now_ms: u64,
 ) {
     if let Ok(_call) = client.calls.begin_call() {
-        client.core.lock().handle_save_result(is_saved, now_ms);
+        let mut core = client.core.lock();
+        core.handle_save_result(is_saved, now_ms);
+        client.awaits_save_result.store(false, Relaxed);
     }
 }
 

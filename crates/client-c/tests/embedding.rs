@@ -115,7 +115,10 @@ fn calls_during_every_save_do_not_block_a_delivery() {
         if action.kind == Kind::SaveState && !has_sent_upload {
             save_count += 1;
             assert!(save_count < 100, "the client only saves");
-            add_and_set(client, NOW_MS);
+            for _ in 0..2 {
+                add_and_set(client, NOW_MS);
+                assert_eq!(asterism_poll_action(client, NOW_MS).kind, Kind::Wait);
+            }
         }
         false
     });

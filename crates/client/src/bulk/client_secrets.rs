@@ -1,5 +1,7 @@
 //! The secret of each client ID. Two notations of one integer must not count as two clients.
 
+use std::borrow::Cow;
+
 use asterism_client_core::sealing::{SecretBytes, hash_parts};
 
 /// What determines the secrets of one epoch.
@@ -10,14 +12,18 @@ pub struct ClientSecrets {
 }
 
 impl ClientSecrets {
-    /// Returns `7` for `007`, and `7.0` for `007.0`.
-    pub fn normalize_id<'a>(&self, client_id: &'a str) -> &'a str {
-        let digits = client_id.strip_suffix(".0").unwrap_or(client_id);
-        if !self.ignores_leading_zeros || !digits.bytes().all(|byte| byte.is_ascii_digit()) {
-            return client_id;
-        }
+    /// Returns `7` for `007`, and `-7.0` for `-007.0`.
+    pub fn normalize_id<'a>(&self, client_id: &'a str) -> Cow<'a, str> {
+        let (sign, magnitude) = client_id.split_at(client_id.starts_with('-').into());
+        let digits = magnitude.strip_suffix(".0").unwrap_or(magnitude);
+        let is_integer = digits.bytes().all(|byte| byte.is_ascii_digit());
         let zero_count = digits.len() - digits.trim_start_matches('0').len();
-        &client_id[zero_count.min(digits.len().saturating_sub(1))..]
+        match zero_count.min(digits.len().saturating_sub(1)) {
+            count @ 1.. if self.ignores_leading_zeros && is_integer => {
+                [sign, &magnitude[count..]].concat().into()
+            }
+            _ => client_id.into(),
+        }
     }
 
     pub fn derive_secret(&self, client_id: &str) -> SecretBytes {

@@ -244,9 +244,9 @@ impl BulkSubmitter {
                 .try_for_each(|measurement| metric.validate_values(&measurement.values))?;
             let (secrets, mut client_ids) = (self.get_client_secrets(), HashSet::new());
             selected.retain(|measurement| {
-                let client_id = secrets.normalize_id(&measurement.client_id);
+                let client_id = &measurement.client_id;
                 let secret = secrets.derive_secret(client_id);
-                client_ids.insert(client_id)
+                client_ids.insert(secrets.normalize_id(client_id))
                     && !secrets.derive_alias_secret(client_id).is_some_and(|alias| {
                         (self.state.shares).contains_share(&derive_mark(metric, &alias))
                     })

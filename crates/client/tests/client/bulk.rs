@@ -464,6 +464,7 @@ async fn integer_id_in_two_notations_sends_one_share() {
             ["007", "7", "70"],
             ["7.0", "007", "0"],
             ["0", "000", "00a"],
+            ["-07", "-7", "7"],
         ] {
             let (mock, store) = (Mock::new(), MemoryStore::default());
             mock.lock().mode = mode;
