@@ -10,7 +10,7 @@ Independent, model-run tests found the first four, and suspected the last.
 | A replica with an outdated `config.toml` kept a schedule's ended keys | It opened only the configured schedules | It refuses to start beside the seed of another |
 | A replica without peers replaced a named schedule's damaged seed | Permission to generate a first seed also covered a damaged one | It refuses to start, as for the default schedule |
 
-A schedule that has never had a key or a document fails no check, so that adding one stops nothing. `/v1/keys` and a relay's configuration still serve the other schedules.
+A schedule that has never had a key or a document fails no check, so that adding one stops nothing. Neither does a named epoch that a recovery has stopped: at first that failed every relay for up to a month, as an independent, model-run test showed. `/v1/keys` and a relay's configuration still serve the other schedules.
 
 **Tests.** `named_schedule_that_was_served_must_have_its_current_document`, and `schedules.rs` in the tests of the randomness service.
 

@@ -11,7 +11,7 @@ use super::{PeerUpdate, StoredState};
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Lineage {
     /// See [`StoredState::service_id`].
-    service_id: Option<u64>,
+    service_id: Option<ChainId>,
     chain_ids: Vec<ChainId>,
 }
 
@@ -27,6 +27,14 @@ impl Lineage {
     fn is_foreign(&self, other: &Self) -> bool {
         (self.service_id.zip(other.service_id)).is_some_and(|(id, other_id)| id != other_id)
             && !self.shares_chain(other)
+            && !self.may_precede(other)
+            && !other.may_precede(self)
+    }
+
+    /// Returns whether this may be an old copy from before the earliest chain that `other` knows.
+    fn may_precede(&self, other: &Self) -> bool {
+        let generation = other.service_id.map_or(0, |id| id.generation);
+        self.chain_ids.iter().all(|id| id.generation < generation)
     }
 
     fn shares_chain(&self, other: &Self) -> bool {
@@ -66,6 +74,6 @@ pub(super) fn adopt_service_id(state: &mut StoredState, peers: &[Lineage], is_co
     let known_ids = related_peers.filter_map(|peer| peer.service_id);
     // A service that an earlier release has reseeded has lost its first chain.
     let is_agreed = is_complete && peers.iter().all(|peer| peer.chain_ids == own.chain_ids);
-    let new_id = (own.chain_ids.last().filter(|_| is_agreed)).map(|id| id.nonce);
+    let new_id = own.chain_ids.last().copied().filter(|_| is_agreed);
     state.service_id = known_ids.chain(own.service_id).min().or(new_id);
 }

@@ -478,7 +478,7 @@ impl Replica {
 
     fn install_state(&mut self, mut state: StoredState) -> Result<()> {
         let first_chain = (state.keyring.chains()).find(|chain| chain.id.generation == 0);
-        state.service_id = state.service_id.or(first_chain.map(|chain| chain.id.nonce));
+        state.service_id = state.service_id.or(first_chain.map(|chain| chain.id));
         state.keyring.advance_to(self.get_confirmed_epoch());
         tracing::info!(epoch = %state.keyring.epoch(), seed_generation = state.keyring.generation(), "derived epoch key");
         self.keys = Some(Keys::new(state, self.get_agreed_epoch()));

@@ -33,8 +33,8 @@ pub(crate) struct StoredState {
     pub(super) last_verified_epoch: Option<Epoch>,
     /// How far a peer's clocks have drifted ahead. Releases up to 0.3.0 wrote zeros here.
     pub(super) peer_drift_ms: u64,
-    /// The nonce of the first chain, which outlasts the reseeds. Releases up to 0.4.0-dev wrote zeros here.
-    pub(super) service_id: Option<u64>,
+    /// The ID of the earliest known chain, which outlasts the reseeds. Releases up to 0.4.0-dev wrote zeros here.
+    pub(super) service_id: Option<ChainId>,
 }
 
 impl StoredState {

@@ -60,9 +60,9 @@ pub(crate) struct Record {
     #[serde(skip)]
     pub cluster_id: Option<u64>,
     /// The neighbors that ran until a start of this relay, and have yet to restore the copies that it
-    /// may have lost.
+    /// may have lost. Each has the epochs of such copies, once a directive has listed them.
     #[serde(skip)]
-    pub unrestored_peers: BTreeSet<String>,
+    pub unrestored_peers: BTreeMap<String, BTreeSet<Epoch>>,
     /// The disk ID of the last directive, if a loss of data has replaced it since.
     #[serde(skip)]
     pub former_disk_id: Option<u64>,
@@ -93,7 +93,7 @@ struct Trailer {
     #[serde(deserialize_with = "deserialize_or_default")]
     cluster_id: Option<u64>,
     #[serde(deserialize_with = "deserialize_or_default")]
-    unrestored_peers: BTreeSet<String>,
+    unrestored_peers: BTreeMap<String, BTreeSet<Epoch>>,
     #[serde(deserialize_with = "deserialize_or_default")]
     former_disk_id: Option<u64>,
 }

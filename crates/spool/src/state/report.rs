@@ -121,7 +121,6 @@ impl SpoolState {
             .map(|schedule| schedule.epoch_at(now.unix_ms));
         let has_envelopes =
             |epoch, record: EpochRecord| files.has_envelopes(epoch) && !record.has_unknown_key();
-        let is_witnessed = witnesses::have_neighbors_restored_copies(&self.context);
         SpoolReport {
             disk_id: record.disk.disk_id,
             disk_version: self.context.saved_disk_version,
@@ -129,8 +128,8 @@ impl SpoolState {
                 && saved_record.disk.disk_id == record.disk.disk_id,
             outage_ids: saved_record.outage_ids.clone(),
             drained_epochs: self.select_epochs(|epoch, record| {
-                is_witnessed
-                    && record.is_draining()
+                record.is_draining()
+                    && !witnesses::may_lack_copies(&self.context, |other| other == epoch)
                     && (record.is_refused || record.is_closed)
                     && record == saved_record.get_epoch(epoch)
                     && !has_envelopes(epoch, record)
@@ -143,7 +142,7 @@ impl SpoolState {
             lost_epochs: self.list_lost_epochs(),
             is_removed: matches!(record.get_role(), RelayRole::Leaving | RelayRole::Removed),
             has_handed_over: self.context.has_handed_over_files()
-                && is_witnessed
+                && !witnesses::may_lack_copies(&self.context, |_| true)
                 && self.context.receipts.stored_epochs.is_empty(),
             copy_holders: self.find_copy_holders(),
             is_forwarding: self.context.is_forwarding,

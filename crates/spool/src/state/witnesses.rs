@@ -5,11 +5,12 @@
 //! until it or a collector knows the version of that start.
 //!
 //! A third server misses the uploads of a time without contact, so its version is no proof. The relay
-//! therefore drains no epoch while a neighbor that may have such uploads is only down.
+//! therefore does not drain the epochs of a start while a neighbor that may have such uploads is only down.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use asterism_envelope::DiskVersion;
+use asterism_protocol::Epoch;
 
 use super::context::Context;
 use super::peers::Peer;
@@ -26,6 +27,8 @@ pub(crate) struct UncheckedStart {
     /// The known peers that have not answered with the same disk, or as witnesses.
     pending_names: BTreeSet<String>,
     peer_disks: BTreeMap<String, DiskVersion>,
+    /// The neighbors that ran until this start.
+    running_names: BTreeSet<String>,
     /// The outage IDs that the disk had at the start, or has created since.
     pub known_outage_ids: BTreeSet<u32>,
 }
@@ -38,24 +41,50 @@ pub(crate) fn list_outage_ids(record: &Record) -> BTreeSet<u32> {
 }
 
 pub(crate) fn record_start(context: &mut Context, known_outage_ids: BTreeSet<u32>) {
-    let record = &context.record;
+    let Context { record, peers, .. } = context;
+    let names = peers.iterate_neighbors().map(|peer| peer.name.clone());
+    let running_names =
+        BTreeSet::from_iter(names.filter(|name| !record.outage_ids.contains_key(name)));
+    for name in &running_names {
+        record.unrestored_peers.entry(name.clone()).or_default();
+    }
     context.unchecked_start = Some(UncheckedStart {
+        running_names,
         version: record.disk.version,
         pending_names: record.peer_disks.keys().cloned().collect(),
         peer_disks: record.peer_disks.clone(),
         known_outage_ids,
     });
-    let Context { record, peers, .. } = context;
-    let names = peers.iterate_neighbors().map(|peer| peer.name.clone());
-    (record.unrestored_peers).extend(names.filter(|name| !record.outage_ids.contains_key(name)));
     require_witness(context, &context.record.outage_ids.clone());
 }
 
-/// Returns false while a neighbor may have the only copy of uploads that a rollback has removed here.
-pub(crate) fn have_neighbors_restored_copies(context: &Context) -> bool {
-    context.unchecked_start.is_none()
-        && context.record.unrestored_peers.is_empty()
-        && context.record.unwitnessed_versions.is_empty()
+/// Returns whether a neighbor may have the only copy of uploads that a rollback has removed here.
+/// `is_selected` selects their epochs.
+pub(crate) fn may_lack_copies(context: &Context, is_selected: impl Fn(Epoch) -> bool) -> bool {
+    let mut epochs = context.record.unrestored_peers.values().flatten();
+    context.unchecked_start.is_some() || epochs.any(|&epoch| is_selected(epoch))
+}
+
+/// The uploads that a rollback has removed precede the start, so its first directive has their epochs.
+fn record_unrestored_epochs(context: &mut Context) {
+    let (record, Some(start)) = (&mut context.record, &context.unchecked_start) else {
+        return;
+    };
+    let unwitnessed =
+        (record.unwitnessed_versions.iter()).filter(|&(_, &version)| version == start.version);
+    let unwitnessed_names = BTreeSet::from_iter(unwitnessed.map(|(name, _)| name));
+    for &name in &unwitnessed_names {
+        record.unrestored_peers.entry(name.clone()).or_default();
+    }
+    for (name, epochs) in &mut record.unrestored_peers {
+        // An earlier process may have stopped before its first directive.
+        if epochs.is_empty()
+            || start.running_names.contains(name)
+            || unwitnessed_names.contains(name)
+        {
+            epochs.extend(record.epochs.keys());
+        }
+    }
 }
 
 /// Requires a witness of the start if exactly one neighbor is not in `outage_ids`.
@@ -97,8 +126,9 @@ pub(crate) fn handle_directive(
         outage_ids.retain(|_, _| membership.peers.len() > 1);
         require_witness(context, &outage_ids);
     }
+    record_unrestored_epochs(context);
     context.unchecked_start = None;
-    (context.record.unrestored_peers).retain(|name| membership.peers.contains(name));
+    (context.record.unrestored_peers).retain(|name, _| membership.peers.contains(name));
     let disk_id = context.record.disk.disk_id;
     let directive = context.directive.as_ref();
     (context.record.unwitnessed_versions).retain(|name, &mut version| {

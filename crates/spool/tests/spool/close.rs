@@ -77,6 +77,23 @@ fn epoch_is_not_drained_while_an_envelope_or_a_copy_remains() {
 }
 
 #[test]
+fn neighbor_that_fails_during_a_restart_delays_only_the_epochs_of_that_time() {
+    let (mut world, later_epoch) = (World::start(), NEXT_EPOCH.next());
+    world.kill_relay(2);
+    world.restart_relay(0);
+    world.run_for(2 * TAKEOVER_MS);
+    world.epochs.insert(later_epoch, RelayEpochState::Open(KEY));
+    // The neighbor is known to be down at this start.
+    world.restart_relay(0);
+    world.run_until(CLOSE_MS + 2_000_000);
+    (world.epochs.values_mut()).for_each(|state| *state = RelayEpochState::Draining(KEY));
+    world.run_for(2000);
+    assert_eq!(world.get_report(0).drained_epochs, [later_epoch].into());
+    world.restart_relay(2);
+    world.wait_until(2 * TAKEOVER_MS, |world| is_drained(world, 0));
+}
+
+#[test]
 fn refusal_is_durable_before_it_is_reported_and_stops_a_relay_with_a_slow_clock() {
     let mut world = World::start_with(1, 2, create_settings());
     world.relays[0].clock_offset_ms = -500_000;

@@ -13,7 +13,10 @@ fn create_foreign_disk(generation: u32) -> Arc<MemoryDisk> {
     );
     let chain = Chain::generate(id, Epoch::new(100));
     let mut state = StoredState::new(&schedule.into(), schedule.start_ms(Epoch::new(100)), chain);
-    state.service_id = (generation > 0).then_some(7);
+    state.service_id = (generation > 0).then_some(ChainId {
+        generation: 0,
+        nonce: 7,
+    });
     let disk = Arc::new(MemoryDisk::new(0));
     state.save(&*disk).unwrap();
     disk
@@ -65,9 +68,10 @@ fn empty_replica_beside_a_foreign_one_copies_only_a_verified_state() {
 }
 
 #[test]
-fn service_that_an_earlier_release_has_reseeded_agrees_on_an_id() {
+fn service_that_an_earlier_release_has_reseeded_refuses_a_foreign_state_but_not_its_old_copy() {
     let mut simulation = Simulation::new(3, 0);
     simulation.advance_time(1000);
+    let old_disk = Arc::new(simulation.machines[1].disk.create_deep_copy());
     simulation.reseed(0, 101, 1).unwrap();
     simulation.advance_time(1000);
     simulation.advance_time(WEEK_MS);
@@ -85,4 +89,6 @@ fn service_that_an_earlier_release_has_reseeded_agrees_on_an_id() {
     simulation.replace_disk(1, create_foreign_disk(5));
     assert_eq!(simulation.get_key(0, 101), expected);
     assert_eq!(simulation.get_key(1, 101), Err(KeyError::ForeignState));
+    simulation.replace_disk(1, old_disk);
+    assert_eq!(simulation.get_key(1, 101), expected);
 }
