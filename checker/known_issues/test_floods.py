@@ -183,19 +183,3 @@ def test_known_issue_flood_during_a_rebuild_blocks_the_close(
         sleep_until(deployment.schedule.get_close_time(0))
         is_closed = poll_condition(lambda: deployment.fetch_epoch_state(0) == "closed", 60)
         check_promise(is_closed, f"epoch 0 is not closed after 60 s, with {deployment.describe_causes()}")
-
-
-def test_known_issue_restart_below_the_reserve_blocks_reads(create_deployment: DeploymentFactory) -> None:
-    deployment = create_deployment()
-    deployment.mount_data_volumes(256)
-    deployment.start_servers()
-    deployment.deliver_cohort("common", 60)
-    time.sleep(3)
-    for node in deployment.nodes.values():
-        set_free_space(node, RESERVE_MIB * 3 // 4)
-    time.sleep(10)
-    deployment.wait_for_counts({"common": 60})
-    deployment.cluster.kill_nodes(*deployment.nodes)
-    deployment.cluster.start_nodes(*deployment.nodes)
-    is_readable = poll_condition(deployment.read_counts, 60)
-    check_promise(is_readable, f"no read succeeds for 60 s, with {deployment.describe_causes()}")

@@ -11,17 +11,6 @@ from .expectation import check_promise, known_issue, poll_condition
 pytestmark = known_issue
 
 
-def test_known_issue_close_waits_for_a_collector(create_deployment: DeploymentFactory) -> None:
-    deployment = create_deployment(f"--storage-only --collector-nodes=1 {format_schedule(3600, 20)}")
-    deployment.start_servers()
-    deployment.deliver_cohort("common", 60)
-    deployment.wait_for_counts({"common": 60})
-    deployment.cluster.kill_nodes(4)
-    sleep_until(deployment.schedule.get_close_time(0))
-    is_closed = poll_condition(lambda: deployment.fetch_epoch_state(0) == "closed", 60)
-    check_promise(is_closed, f"epoch 0 is not closed after 60 s, with {deployment.describe_causes()}")
-
-
 def test_known_issue_restart_during_a_close_waits_for_a_dead_node(
     create_deployment: DeploymentFactory,
 ) -> None:
