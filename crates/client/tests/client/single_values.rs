@@ -118,9 +118,17 @@ async fn single_value_of_an_earlier_run_counts_without_a_boot_id() {
 
 /// The client sees the same inputs as in the previous test, whose value must count.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "assertion `left == right` failed")]
+#[should_panic(expected = "the previous epoch's value counts on 2 of 2 paths")]
 async fn known_issue_clock_that_was_ahead_before_a_reboot_moves_no_single_value() {
-    assert_counted_values([(-HOUR_S, 3 * HOUR_S), (DAY_S, 0)], true, SECOND_VALUES).await;
+    let (times, mut wrong_count) = ([(-HOUR_S, 3 * HOUR_S), (DAY_S, 0)], 0);
+    for config in [create_config(), create_relay_config()] {
+        let values = record_twice(&create_relays(), config, times, true).await;
+        wrong_count += usize::from(values != SECOND_VALUES);
+    }
+    assert_eq!(
+        wrong_count, 0,
+        "the previous epoch's value counts on {wrong_count} of 2 paths"
+    );
 }
 
 #[tokio::test(start_paused = true)]
