@@ -22,7 +22,8 @@ The ID is the start of the first envelope key after the upgrade, so it needs no 
 A collector of an earlier release cannot decide, so a spool with an ID follows it only if they share a key.
 
 The first version sent only the present disk ID. An independent, model-run test restored a spool from before the upgrade, two epochs old. As a copy it drew a new disk ID, so the cluster refused it for good.
-A report now also has the former disk ID and the neighbors': `old_copy_from_before_the_upgrade_is_recognized_by_a_former_disk_id`.
+The same test restored the nodes from before the upgrade, after each relay had been moved, and all were refused.
+A report now also has the last 16 former disk IDs and the neighbors': `old_copy_from_before_the_upgrade_is_recognized_by_a_former_disk_id`.
 
 ## The same mistake elsewhere
 
@@ -36,4 +37,5 @@ A report now also has the former disk ID and the neighbors': `old_copy_from_befo
 
 **Cost.** Each report has one key per open epoch more. A cluster that was created anew needs `relay update --force`.
 
-**What remains.** A cluster that was restored from another's backup has its ID. While a relay's own cluster is not upgraded, the spool has no ID, and cannot recognize a foreign collector that is not upgraded either.
+**What remains.** Nodes without a report log that return from before the upgrade refuse their relays if all of those have started on empty disks since. Deleting the spools is then the only way on.
+A cluster that was restored from another's backup has its ID. While a relay's own cluster is not upgraded, the spool has no ID, and cannot recognize a foreign collector that is not upgraded either.

@@ -150,6 +150,11 @@ impl Spool {
         self.read_state(|state, now| state.check_admission(epoch, now))
     }
 
+    /// See [`SpoolState::check_named_admission`].
+    pub fn check_named_admission(&self, epoch: Epoch) -> Result<(), Refusal> {
+        self.read_state(|state, now| state.check_named_admission(epoch, now))
+    }
+
     /// See [`SpoolState::check_capacity`].
     pub fn check_capacity(&self) -> Result<(), Refusal> {
         self.read_state(SpoolState::check_capacity)

@@ -89,11 +89,8 @@ impl Mixing {
         self.serve_configuration()?;
         let result = (self.configurations.cache.lock()).check_named_schedules(read_clocks());
         for epoch in result.map_err(|fault| gateways.health.append_failure(fault))? {
-            match self.spool.check_admission(epoch) {
-                // No other relay would take that epoch either, and the other schedules still need one.
-                Ok(()) | Err(Refusal::EpochStopped(_)) => {}
-                Err(refusal) => return Err(self.record_refusal(refusal)),
-            }
+            (self.spool.check_named_admission(epoch))
+                .map_err(|refusal| self.record_refusal(refusal))?;
         }
         if !self.spool.is_caught_up() {
             return Err((peers.health).append_failure("a peer has yet to restore its copies"));

@@ -63,9 +63,9 @@ pub(crate) struct Record {
     /// may have lost. Each has the epochs of such copies, once a directive has listed them.
     #[serde(skip)]
     pub unrestored_peers: BTreeMap<String, BTreeSet<Epoch>>,
-    /// The disk ID of the last directive, if a loss of data has replaced it since.
+    /// The last IDs that losses of data have replaced, the latest first.
     #[serde(skip)]
-    pub former_disk_id: Option<u64>,
+    pub former_disk_ids: Vec<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,7 +95,7 @@ struct Trailer {
     #[serde(deserialize_with = "deserialize_or_default")]
     unrestored_peers: BTreeMap<String, BTreeSet<Epoch>>,
     #[serde(deserialize_with = "deserialize_or_default")]
-    former_disk_id: Option<u64>,
+    former_disk_ids: Vec<u64>,
 }
 
 /// The counts that change too often to be saved at once.
@@ -204,7 +204,7 @@ impl Record {
         record.erased_journals = trailer.erased_journals;
         record.named_schedules = trailer.named_schedules;
         record.cluster_id = trailer.cluster_id;
-        record.former_disk_id = trailer.former_disk_id;
+        record.former_disk_ids = trailer.former_disk_ids;
         record.unrestored_peers = trailer.unrestored_peers;
         record.first_erasure_version = trailer.first_erasure_version;
         record.recent_start_count = trailer.recent_start_count;
@@ -240,7 +240,7 @@ impl Record {
             erased_journals: self.erased_journals.clone(),
             named_schedules: self.named_schedules.clone(),
             cluster_id: self.cluster_id,
-            former_disk_id: self.former_disk_id,
+            former_disk_ids: self.former_disk_ids.clone(),
             unrestored_peers: self.unrestored_peers.clone(),
             first_erasure_version: self.first_erasure_version,
             recent_start_count: self.recent_start_count,

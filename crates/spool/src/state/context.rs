@@ -30,6 +30,8 @@ use crate::{Action, Job, Now, Refusal, SpoolSettings};
 const UNREADABLE_TIMEOUT_FACTOR: i64 = 20;
 /// The same for a file that fails a checksum, which a later read is unlikely to change.
 const DAMAGED_TIMEOUT_FACTOR: i64 = 3;
+/// Each report names this many, so that nodes which return from old copies recognize the relay.
+const MAX_FORMER_DISK_COUNT: usize = 16;
 
 pub(crate) struct Context {
     pub settings: SpoolSettings,
@@ -302,7 +304,8 @@ impl Context {
     /// Handles every loss of data. The relay counts as missing until its peers have restored their
     /// copies, and the cluster marks the epochs as incomplete if one of them loses data meanwhile.
     pub fn replace_disk_id(&mut self) {
-        (self.record.former_disk_id).get_or_insert(self.record.disk.disk_id);
+        (self.record.former_disk_ids).insert(0, self.record.disk.disk_id);
+        (self.record.former_disk_ids).truncate(MAX_FORMER_DISK_COUNT);
         (self.record.disk.disk_id, self.instance_id) = self.rng.random();
         (self.record.is_synchronized, self.record.membership) = (false, None);
         self.record.outage_ids.clear();

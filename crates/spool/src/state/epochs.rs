@@ -78,7 +78,7 @@ impl Record {
             envelope_keys: keys.collect(),
             // An empty disk, and a relay of which the cluster knows only the name, have the ID 0.
             disk_ids: (self.peer_disks.values().map(|disk| disk.disk_id))
-                .chain(self.former_disk_id)
+                .chain(self.former_disk_ids.iter().copied())
                 .filter(|&id| id != 0)
                 .collect(),
         }
@@ -86,8 +86,6 @@ impl Record {
 
     pub fn apply_directive(&mut self, directive: RelayDirective, rng: &mut StdRng) {
         self.cluster_id = directive.cluster_id.or(self.cluster_id);
-        self.former_disk_id
-            .take_if(|_| directive.role != RelayRole::Joining);
         for (epoch, record) in &mut self.epochs {
             record.cluster_state = None;
             record.is_incomplete &= record.is_closed;

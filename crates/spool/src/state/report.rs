@@ -72,6 +72,15 @@ impl SpoolState {
         self.replication.check_admission(&self.context, epoch, now)
     }
 
+    /// Like [`Self::check_admission`], for the health check of an epoch of a named schedule. A recovery
+    /// stops that on all relays alike, and the other schedules still need them.
+    pub fn check_named_admission(&self, epoch: Epoch, now: Now) -> Result<(), Refusal> {
+        match self.check_admission(epoch, now) {
+            Err(Refusal::EpochStopped(_)) => Ok(()),
+            result => result,
+        }
+    }
+
     /// Returns the reason why every new upload would be refused now, if there is one.
     pub fn check_capacity(&self, now: Now) -> Result<(), Refusal> {
         self.context.check_capacity(now)

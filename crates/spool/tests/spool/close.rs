@@ -314,6 +314,23 @@ fn epoch_that_a_recovery_has_stopped_is_refused_and_kept_until_its_close() {
 }
 
 #[test]
+fn named_epoch_fails_the_health_check_if_it_is_unknown_but_not_if_it_is_stopped() {
+    let mut world = World::start();
+    world.run_until(990_000);
+    world.epochs.remove(&NEXT_EPOCH);
+    world.epochs.remove(&EPOCH);
+    world.has_double_loss = true;
+    world.run_for(2000);
+    let check_epoch =
+        |epoch| (world.get_state(0)).check_named_admission(epoch, world.read_clocks(0));
+    assert_eq!(check_epoch(EPOCH), Ok(()));
+    assert_eq!(
+        check_epoch(NEXT_EPOCH),
+        Err(Refusal::UnknownEpoch(NEXT_EPOCH))
+    );
+}
+
+#[test]
 fn file_whose_key_is_lost_needs_no_second_copy() {
     let mut world = World::start();
     world.send_uploads(0, 0..10);

@@ -56,18 +56,21 @@ fn peer_whose_new_disk_has_joined_another_cluster_gets_no_copy() {
     assert_eq!(world.count_files(), 0);
 }
 
+/// An old copy of the relay or of the nodes may share nothing else with the other side.
 #[test]
-fn copy_of_a_disk_names_the_disk_ids_that_its_cluster_knows() {
+fn relay_names_the_disk_ids_of_its_neighbors_and_of_each_move() {
     let mut world = World::start();
-    let mut expected = Vec::from_iter((0..3).map(|index| world.get_report(index).disk_id));
-    expected.sort();
-    world.relays[0].reaches_cluster = false;
+    let mut expected = Vec::from_iter((1..3).map(|index| world.get_report(index).disk_id));
     for _ in 0..2 {
+        expected.push(world.get_report(0).disk_id);
+        expected.sort();
         world.relays[0].disk.renew_inodes();
         world.restart_relay(0);
-        let mut disk_ids = world.get_sync(0).cluster.disk_ids;
-        disk_ids.sort();
-        assert_eq!(disk_ids, expected);
-        assert!(!expected.contains(&world.get_report(0).disk_id));
+        for duration_ms in [0, 2 * TAKEOVER_MS] {
+            world.run_for(duration_ms);
+            let mut disk_ids = world.get_sync(0).cluster.disk_ids;
+            disk_ids.sort();
+            assert_eq!(disk_ids, expected);
+        }
     }
 }

@@ -593,7 +593,7 @@ impl World {
             .insert((self.now_ms + delay_ms, self.sequence_number), entry);
     }
 
-    fn read_clocks(&self, index: usize) -> Now {
+    pub fn read_clocks(&self, index: usize) -> Now {
         let (relay, unix_ms) = (&self.relays[index], SCHEDULE.start_ms(EPOCH) + self.now_ms);
         Now {
             monotonic_ms: self.now_ms - relay.start_ms,

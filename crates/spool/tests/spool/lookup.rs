@@ -176,8 +176,13 @@ fn confirmed_journal_is_on_time_although_its_copy_is_lost_in_the_crash() {
 #[test]
 fn repeated_upload_keeps_its_long_delay_if_its_first_copy_is_on_a_relay_that_cannot_answer() {
     // Relay 3 is a neighbor of relay 4. A restart loses the receipts of the last second.
-    for (index, has_restart) in [(0, false), (3, false), (0, true)] {
-        let mut world = start_world(7);
+    let cases = [(0, false), (3, false), (0, true)];
+    // After `relay add`, the configuration has fewer peers than the cluster.
+    for (peer_count, (index, has_restart)) in [6, 7]
+        .into_iter()
+        .flat_map(|count| cases.map(|case| (count, case)))
+    {
+        let mut world = start_world(peer_count);
         world.submit_envelopes(index, 0, EPOCH, false, 200);
         world.await_answer(0).unwrap();
         match has_restart {
@@ -188,7 +193,7 @@ fn repeated_upload_keeps_its_long_delay_if_its_first_copy_is_on_a_relay_that_can
         let count = count_timely_envelopes(&mut world, 4);
         assert!(
             (200..230).contains(&count),
-            "{index}, {has_restart}: {count}"
+            "{peer_count}, {index}, {has_restart}: {count}"
         );
     }
 }
