@@ -16,3 +16,18 @@ The tests that asserted a loss, a false mark or a late value now assert the righ
 It lost a report without a mark, in spite of the first excuse. Relays 10 and 40 returned from snapshots of 75.18 s, the receipt was at 75.83 s, and the other two relays were down.
 Relay 40 had published a later version, and took a new disk ID. Relay 10 had just started: its snapshot had version 8, which is also the last that it published.
 So it is [the rollback of both holders](relay-limits.md), and no new case. The excuse had compared the version in the relay's report, which is 0 in the first moments after a start.
+
+## Seed 52000116 with `--relay-zones`, at 4e64663c
+
+Two intact relays took new disk IDs. They lost power at 143.66 s, just after a partition had cut off three of their four neighbors, so relay 10 was the only witness of their starts.
+Relay 10 lost its disk at 159.41 s. Their links stayed down until 183.66 s, and the nodes had restarted by then, so none knew their last versions.
+That is `known_issue_restart_without_a_witness_beside_an_empty_disk_marks_the_epoch`, with a partition in the place of a fleet of two.
+
+## Rates without the excuses
+
+| Seeds | Failures |
+|---|---|
+| `--relays 61000000 160` | One intact relay took a new disk ID, when the only witness of its start was removed by force. Six more failed because of two new rules, which were then corrected. |
+| `--relay-zones 62000000 150` | One intact relay took a new disk ID, because its start had no witness |
+
+After the correction, one of those six still fails. In seed 61000040, a first attempt is delivered 121 ms later than the check permits without faults, at a `max_delay` of 2 s and round trips of 150 ms. The flag of its later retry had excused that before.
