@@ -23,6 +23,7 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 - [Anonymous session tokens](enrollment.md)
 - [One share per credential](credential-shares.md)
 - [Session tokens and attribute orders are withdrawn](withdrawn-features.md)
+- [A deeper search for invalid shares](deep-search.md)
 
 ## Clients
 
@@ -42,6 +43,7 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 - [Aggregation on the client](client-aggregation.md)
 - [The client's CPU time in a browser](browser-cpu.md)
 - [Packages for Kotlin, Swift and Python](language-bindings.md)
+- [Calls of a total counted in another period](dating-of-totals.md)
 
 ## Relay
 
@@ -123,6 +125,7 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 - [Waking a node once per tick](event-batching.md)
 - [The nodes' remaining cost against their floor](node-floor.md)
 - [The nodes at two sizes](node-scaling.md)
+- [One layer for the errors of the report log's store](store-errors.md)
 
 ## Counting and storage
 
@@ -176,6 +179,8 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 - [The release build's settings](build-settings.md)
 - [Clients, relays and the cluster in one simulation](relay-simulation.md)
 - [Performance](performance-0.2.md) and [large runs](sizing-0.2.md) of releases 0.1 and 0.2
+- [A property test for combinations of query features](figure-combinations.md)
+- [The simulation excuses no fault of the relays](relay-simulation-excuses.md)
 
 ## Fixed bugs
 
@@ -184,6 +189,24 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 
 ### Clients and `submit`
 
+- [Swift's `flush` aborted the application for a negative timeout](arguments-that-uniffi-refuses.md)
+- [Steady calls stopped a client from ever sending](calls-during-every-save.md)
+- [`process_pending` returned before its session if the application called once a second](calls-during-the-first-pass.md)
+- [A slow relay moved measurements to the previous epoch while no replica answered](disputed-epoch-without-a-replica.md)
+- [`007` in one file and `7` in another were two clients](leading-zeros-across-files.md)
+- [A forked child kept the directory of a killed application locked](lock-inherited-by-a-child.md)
+- [A measurement with long labels aborted the application at every start](long-labels.md)
+- [Equal maximums got different labels](notation-of-a-maximum.md)
+- [One directory counted as two clients in two languages](one-directory-two-clients.md)
+- [Python raised another exception than `ClientError`, with the value in it](python-invalid-text.md)
+- [A Python worker process lost its last calls](python-worker-exit.md)
+- [A refused call of a recorder went unreported, or ended a pass](refused-queued-calls.md)
+- [A client that followed a released one lost its calls for 10 s](reopening-a-released-client.md)
+- [A round of evaluations lost its progress and its backoff](rounds-of-evaluations.md)
+- [A failed save was never repeated without a pass, which undid an opt-out](save-without-a-pass.md)
+- [Single values that missed their epoch, or counted in the next](single-values-at-the-end-of-an-epoch.md)
+- [A resumed `submit` published one file of totals under two periods](submit-across-periods.md)
+- [Three faults of the TypeScript client's shared store](typescript-drops-and-retries.md)
 - [A report that had counted was announced as dropped](unconfirmed-reports.md)
 - [Flushes with a timeout never left a hanging server](aborted-flush-keeps-a-hanging-server.md)
 - [Without relays, the delays of one metric's reports added up](accumulating-delays.md)
@@ -253,6 +276,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [The cluster committed a key that a reseed had replaced](missed-reseed.md)
 - [Nodes with clocks ahead closed an epoch early](node-clocks-ahead.md)
 - [One replica's wrong clock moved single values between epochs](published-replica-time.md)
+- [A randomness replica on another service's data](randomness-state-of-another-service.md)
 - [Two replicas with clocks ahead destroyed the week's key](replica-clocks-ahead.md)
 - [One replica with a fast clock destroyed the key on its peer](slewed-replica-clock.md)
 - [One node's clock froze the relays' configuration](slot-of-a-wrong-clock.md)
@@ -270,12 +294,14 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A relay's former disk counted as synchronized](former-relay-disk.md)
 - [Rollbacks that the commit notices missed](gaps-in-commit-notices.md)
 - [A snapshot ended the handover for a removed relay](handover-by-an-unchecked-disk.md)
+- [Checks that knew only the default schedule](health-of-named-schedules.md)
 - [A relay without its copies answered 200](healthy-relay-without-copies.md)
 - [A disk that hung in a journal's first write blocked the close](hung-first-commit.md)
 - [A relay with a hung disk kept its files](hung-relay-disk.md)
 - [Adding or removing relays marked a complete epoch](joining-relays.md)
 - [Two ways to postpone a takeover](late-takeover.md)
 - [Two faults made one upload arrive at once](linkable-relay-bursts.md)
+- [A loss in an epoch that only the relays have started](loss-in-an-announced-epoch.md)
 - [Moving two relays at once marks a complete epoch](moving-all-relays.md)
 - [One outdated collector hid a relay's rollback](outdated-relay-versions.md)
 - [A relay that had left kept receipts after their deletion was confirmed](receipts-after-a-handover.md)
@@ -285,6 +311,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A relay's lost copies were not restored over a slow link](relay-copies-over-a-slow-link.md)
 - [Damage that a start found counted as a lost disk](relay-damage-at-a-start.md)
 - [A relay in a restart loop delivered late](relay-in-a-restart-loop.md)
+- [A relay stopped reporting a loss after 255 directives](relay-loss-report.md)
 - [A read error at a relay's start made an intact file damaged](relay-read-error-at-a-start.md)
 - [A short outage of the storage destroyed both copies of a file](relay-read-errors.md)
 - [Receipts outlived the deletion of their epoch](relay-receipts-after-deletion.md)
@@ -298,12 +325,19 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A repaired file counted as a lost disk](repaired-relay-damage.md)
 - [A restart in a new mount namespace counted as a boot](restart-in-a-mount-namespace.md)
 - [A retired metric's confirmed reports were discarded in the next epoch](retirement-in-a-reserved-epoch.md)
+- [Retries after the removal of a relay](retries-after-a-removal.md)
+- [Retries while one relay is missing](retries-beside-a-missing-relay.md)
+- [A rollback while the other holder is down](rollback-beside-a-stopped-neighbor.md)
 - [A restart of all collectors hid a relay's rollback](saved-relay-versions.md)
+- [A segment that passed its verification and could not be read](segment-verification.md)
 - [Uploads that wait longer than 10 minutes](simulator-repeats.md)
 - [A backlog never crossed a slow link](slow-relay-link.md)
+- [Sources at the limit, and sources of another epoch](sources-at-the-limit.md)
+- [A spool belongs to one cluster](spool-of-one-cluster.md)
 - [One collector throttled every relay](stalled-collector.md)
 - [`status` said that clients can upload while no relay had a configuration](status-without-a-configuration.md)
 - [Two relays started on each other's volumes](swapped-relay-volumes.md)
+- [A takeover or a restart beside a broken link](takeover-beside-a-broken-link.md)
 - [A takeover after a partition sent the delivered part at once](takeover-within-the-window.md)
 - [A running third relay missed a rollback of the last seconds](third-relay-as-witness.md)
 - [A returning relay delivered its files again](tombstones-of-a-returning-relay.md)
@@ -318,18 +352,23 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A relays' backlog overshot the disk reserve](backlog-on-small-disks.md)
 - [A reveal loaded its whole group into memory](bounded-reveal-output.md)
 - [A lagging node stalled without space for the log that it missed](catch-up-without-space-for-the-log.md)
+- [A check of the shards waited for a collector, or for free space](check-needed-collector-and-space.md)
+- [`status` was healthy although no node had a collector](cluster-without-a-collector.md)
 - [A copied directory marked an epoch while nodes were replaced](copy-during-replacements.md)
 - [An old copy of a disk voted after a timeout](copy-without-a-witness.md)
 - [A damaged log passed for a torn write](damaged-sync-marker.md)
+- [A node on another cluster's data directory destroyed or corrupted the results](data-directory-of-another-cluster.md)
 - [A delayed ping of an earlier start was taken for a fork](delayed-ping-of-an-earlier-start.md)
 - [An expiry hid a pending deletion](deletions-of-expired-epochs.md)
 - [A destroyed log cost all replicas of its node](destroyed-log.md)
+- [A directory marker in the bucket caused an endless loop of requests](directory-marker-loop.md)
 - [With relays, an epoch did not close on disks that another program had filled](drain-on-filled-disks.md)
 - [Early checkpoints took the space of a drain](early-checkpoints-during-a-drain.md)
 - [No election completed with a slow fsync](election-with-a-slow-fsync.md)
 - [A node that was cut off denied an epoch that had started](epoch-unknown-to-a-stale-node.md)
 - [One file that could not be removed stopped all deletions](failed-unlink.md)
 - [A node waited to catch up on shards that it had left](former-holder-stays-unready.md)
+- [A full store does not free itself (open)](full-store.md)
 - [Three gaps in the scrub that `node check-stop` requests](gaps-in-the-requested-scrub.md)
 - [A shard that grew without its fifth node tolerated only one more failure](growth-without-a-node.md)
 - [The resets of a long-lived HTTP/2 connection added up to the memory limit](http2-resets-add-up.md)
@@ -339,7 +378,9 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A confirmed deletion left the epoch's key on the disks](key-in-freed-blocks.md)
 - [A full storage node without replicas kept a closed epoch's key](key-on-a-full-node-without-replicas.md)
 - [The loss of a shard's last entry and the sync marker stayed unmarked](last-entry-lost-with-the-marker.md)
+- [A write that had timed out stayed in the store after the deletion](late-write-outlived-deletion.md)
 - [A leader with a slow fsync made every read fail](leader-with-a-slow-fsync.md)
+- [A result file that the report log had lost was never uploaded again](log-lost-result-files.md)
 - [A log that had lost its marker and its last second voted at once](lost-sync-marker.md)
 - [A paused replica was its shard's only way to a majority](low-disk-voters.md)
 - [An unverified copy marked an epoch that had not started](mark-before-the-start.md)
@@ -348,6 +389,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A disk without a recorded origin voted at once after a restore](missing-origin.md)
 - [A directory that moved during a rebuild marked a complete epoch](move-during-a-rebuild.md)
 - [A node that received only small packets kept leading](mtu-black-hole.md)
+- [One node without the store stopped every close](node-without-store.md)
 - [Two defaults bypassed the quotas](open-defaults.md)
 - [Idle connections to the peer listener took every descriptor](peer-handshakes.md)
 - [A bad sector was retried forever](persistent-read-errors.md)
@@ -373,6 +415,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A delayed forwarded ping let an old copy pass its witness](stale-forwarded-ping.md)
 - [A node that missed the cluster's growth never voted](stale-voter.md)
 - [A failed start named no path](start-error-without-a-path.md)
+- [`node check-stop` approved the node that forwarded between two others](stop-beside-a-broken-link.md)
 - [`node check-stop` approved an erasure beside damage that the scrub had not reached](stop-check-after-recent-damage.md)
 - [`node check-stop` approved stops that lost a majority](stop-check.md)
 - [The submitter token could add reports after the grace period](submitter-token-on-relay-routes.md)
@@ -394,6 +437,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A recovery dropped an epoch that its survivor had never seen](epoch-unknown-to-the-survivor.md)
 - [A recovery during a close raised `result_diverged`](false-divergence-after-a-recovery.md)
 - [A fast clock during `recover` cost an epoch its grace period](fast-clock-during-a-recovery.md)
+- [A forced close destroyed results that the report log had](forced-close-of-logged-results.md)
 - [Restored result files published one metric's rows under another](late-mark-of-a-lost-close.md)
 - [A recovery replaced the final results of a closed epoch](lost-close.md)
 - [A lost majority of release 0.3.0 was neither fenced nor noticed](lost-majority-of-an-earlier-release.md)
@@ -402,6 +446,8 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A deletion was confirmed without a relay whose removal had been reversed](lost-readmission-of-a-leaving-relay.md)
 - [An old copy lost a metric, and no relayed report counted](metric-lost-by-an-old-copy.md)
 - [`status` was healthy with one copy of everything](one-copy-after-recovery.md)
+- [A 404 from the store's proxy dropped logged reports for good](proxy-404-dropped-reports.md)
+- [`recover` found no node once the first storage nodes were replaced](recovery-after-replacements.md)
 - [`recover` timed out without a reason while a copied disk waited](recovery-behind-a-witness-wait.md)
 - [A recovery during an upgrade used the rules of the earlier release](recovery-during-an-upgrade.md)
 - [Another metric took the place of a lost one, and its reports were discarded without a mark](registration-while-a-metric-is-lost.md)
@@ -412,7 +458,10 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A lost majority returned and acknowledged reports](returning-majority.md)
 - [An old copy gave a lost epoch no record after its grace period](skipped-epoch-of-an-old-copy.md)
 - [An epoch that a recovery stopped passed as closed](stopped-epoch.md)
+- [A throttled store stalled the rebuild at 0%](throttled-store-stalled-rebuild.md)
+- [One missed restart left the report log without a usable recovery key](unfinished-recovery-key-replacement.md)
 - [A recovery left epochs with lost reports unmarked](unmarked-recovery.md)
+- [One unreadable object blocked the close, or a rebuild, for good](unreadable-object.md)
 - [A transient read error turned a restored result file into a divergence](unreadable-restored-result.md)
 - [`recover --lost-node` removed the survivors' URLs](urls-of-the-survivors.md)
 
@@ -423,17 +472,25 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A transfer of over 30 s never reached the archive](archive-over-a-slow-link.md)
 - [A slow repair of the archive never finished](archive-repair-beyond-a-request.md)
 - [A node served the values of a discarded result file](cached-values-outlive-a-discarded-result-file.md)
+- [A contradicted constant attribute was still applied](contradicted-constant-attribute.md)
 - [Two values had the same text in a CSV export](csv-escape-collision.md)
+- [Small lists evicted the list of a cursor](cursor-evicted-by-small-lists.md)
 - [A cursor selected an older list](cursor-of-an-older-list.md)
+- [The dashboard misled across epochs and after a loss](dashboard-across-epochs-and-faults.md)
 - [The dashboard made false statements](dashboard-statements.md)
 - [Deleting an invalid manifest overwrote a complete archive](deleted-manifest.md)
 - [A sum over rows was shown as a lower bound of clients](distinct-clients-of-a-breakdown.md)
 - [An isolated node resolved `current` and `last-closed` to earlier epochs](epoch-names-at-an-isolated-node.md)
 - [An expiry or an overwrite lost archived results](expiry-and-archives.md)
+- [`epoch expire` deleted an archive within the report log's prefix](expiry-deleted-archive.md)
 - [`--allow-unarchived` did not override a failing archive](expiry-with-a-failing-archive.md)
+- [Exports of different rows had one name](export-file-names.md)
 - [A failed export emptied the target of a symbolic link](export-through-a-link.md)
 - [A failing archive went unnoticed](failing-archive.md)
+- [A filtered trend dropped the earlier version](filtered-trend-across-versions.md)
 - [An isolated node called an incomplete epoch final, and denied a registered metric](final-counts-at-an-isolated-node.md)
+- [The expiry deleted the only copy of a hidden row](hidden-row-and-the-archive.md)
+- [A hidden row stayed in other views](hidden-row-in-other-views.md)
 - [An incomplete epoch expired without being archived](incomplete-epoch-in-a-shared-archive.md)
 - [A resumed node resolved `last-closed` to an earlier epoch](last-closed-at-a-resumed-node.md)
 - [A metric's total fell during a reveal](metric-total-during-a-reveal.md)
@@ -446,11 +503,15 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [`query` printed the totals of an incomplete epoch as exact](query-prints-incomplete-totals-as-exact.md)
 - [A trend of a range that is no bucket had a share of 0%](range-in-place-of-a-bucket.md)
 - [A read-only archive directory stopped the nodes](read-only-archive.md)
+- [A relative difference was cut at -100%](relative-difference-of-a-signed-mean.md)
 - [The sealed remainder was too low while a parent lagged](remainder-of-a-lagging-parent.md)
 - [`query --json` succeeded for a reordered page](reordered-page-as-json.md)
+- [A return rate compared different fallbacks](return-rate-of-a-fallback.md)
 - [The search missed equivalent spellings](search-folding.md)
 - [An epoch that an old copy closes again blocks the archive](second-close-blocks-the-archive.md)
+- [Result series did not show the mark](series-without-a-mark.md)
 - [An exported breakdown did not say that it was a lower bound](summed-exports.md)
+- [Valid users were refused, and a limited token learned names](token-files-and-sign-on.md)
 - [Reads of a metric's totals stopped the counting](totals-without-a-scan.md)
 - [A trend mixed the states of an epoch, and refused a published prefix](trend-across-responses.md)
 - [Routes ignored unknown parameters](unknown-parameters.md)
@@ -466,6 +527,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [Imports accepted files with which no client could report](import-checks.md)
 - [Servers that missed a rotation](missed-rotations.md)
 - [Short epochs kept 1,441 epochs open](open-epoch-limit.md)
+- [Documented steps left no collector, no seed or no usable service](operator-steps-that-broke-a-cluster.md)
 - [`plan`'s likely range missed the truth](plan-range.md)
 - [Two demos or benchmarks selected the same ports](ports-of-concurrent-demos.md)
 - [`status` advised giving up a slow disk that the majority needed](remedies-for-a-slow-disk.md)
@@ -473,8 +535,10 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [`relay remove` could leave one relay](removal-of-the-last-relays.md)
 - [`certificates renew` issued from an expired CA](renewal-from-an-expired-authority.md)
 - [`relay remove` refused a relay whose removal a recovery had undone](repeated-relay-removal.md)
+- [`report-log set` reset the region, and refused the cluster's own log](report-log-set-defaults.md)
 - [`relay add` reused a removed relay's name](reused-relay-name.md)
 - [An added server lacked files and settings of the others](settings-of-an-added-server.md)
+- [`report-log set` silently replaced a recovery key that was kept offline](silently-replaced-recovery-key.md)
 - [Many wide metrics made the configuration too large for clients](size-of-the-definitions.md)
 - [Standby keys that were used out of order stopped clients](standby-key-order.md)
 - [`node add` could not be repeated](unknown-outcome-of-node-add.md)

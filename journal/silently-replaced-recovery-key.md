@@ -6,7 +6,7 @@
 
 **Cause.** A missing file was the request to replace the key.
 
-**Fix.** The command refuses if the file is missing or matches no node's public key. `--replace-recovery-key` replaces it.
+**Fix.** The command refuses if the file is missing or matches no node's public key. `--replace-recovery-key` replaces it, and keeps the former key in a file, because only that opens the log until a node restarts.
 
 **Tests.** `recovery_key_is_replaced_only_on_request`.
 

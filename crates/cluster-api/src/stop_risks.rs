@@ -30,6 +30,9 @@ pub enum StopRisk {
     /// Explains the other risks, for which this node counts as stopped.
     #[error("the stop of node {0} was approved within the last minute, or is being checked")]
     OtherStop(NodeId),
+    /// Explains the other risks, for which this node counts as stopped.
+    #[error("node {0} has a broken link, so it may need this node to reach the others")]
+    BrokenLink(NodeId),
 }
 
 impl ClusterStatus {
@@ -105,10 +108,9 @@ impl ClusterStatus {
         if !risks.is_empty() {
             let others = self.nodes.iter().filter(|other| other.member.id != node);
             let stopping = others.filter(|other| other.is_stop_announced == Some(true));
-            risks.splice(
-                ..0,
-                stopping.map(|other| StopRisk::OtherStop(other.member.id)),
-            );
+            let stops = stopping.map(|other| StopRisk::OtherStop(other.member.id));
+            let separated_nodes = self.list_separated_nodes(node).into_iter();
+            risks.splice(..0, stops.chain(separated_nodes.map(StopRisk::BrokenLink)));
         }
         risks
     }
@@ -118,16 +120,30 @@ impl ClusterStatus {
         self.nodes.iter().find(|other| other.member.id == node)
     }
 
+    fn has_node_cause(&self, node: NodeId, code: CauseCode) -> bool {
+        let mut causes = self.health.causes.iter();
+        causes.any(|cause| cause.has_code(code) && cause.nodes.contains(&node))
+    }
+
+    /// Lists the storage nodes without which those that remain after the stop of `node` all have
+    /// direct links. The cause names both ends of each broken link, so one of its nodes can stay.
+    fn list_separated_nodes(&self, node: NodeId) -> Vec<NodeId> {
+        let members = self.nodes.iter().map(|other| &other.member);
+        let ids = members.filter_map(|member| member.is_storage.then_some(member.id));
+        let ends = ids.filter(|&id| id != node && self.has_node_cause(id, CauseCode::LinkBroken));
+        ends.skip(1).collect()
+    }
+
     fn list_ready_nodes_except(&self, node: NodeId) -> BTreeSet<NodeId> {
-        let is_starting = |id: &NodeId| {
-            let mut causes = self.health.causes.iter();
-            causes.any(|cause| cause.has_code(CauseCode::NodeNotReady) && cause.nodes.contains(id))
+        let separated_nodes = self.list_separated_nodes(node);
+        let is_ready = |id: &NodeId| {
+            !self.has_node_cause(*id, CauseCode::NodeNotReady) && !separated_nodes.contains(id)
         };
         let up_nodes = self
             .nodes
             .iter()
             .filter(|other| other.is_up && other.is_stop_announced != Some(true));
         let ids = up_nodes.map(|other| other.member.id);
-        ids.filter(|id| *id != node && !is_starting(id)).collect()
+        ids.filter(|id| *id != node && is_ready(id)).collect()
     }
 }

@@ -29,9 +29,10 @@ pub fn read_recovery_key(directory: &Path) -> Result<Option<RecoveryKey>> {
 /// Creates the key if it is missing or `should_replace`, and gives each node its public key.
 pub fn install_recovery_key(directory: &Path, should_replace: bool) -> Result<()> {
     let node_directories = layout::find_node_directories(directory)?;
-    let secret_key = match read_recovery_key(directory)?.filter(|_| !should_replace) {
-        Some(key) => key,
-        None => {
+    let secret_key = match read_recovery_key(directory)? {
+        Some(key) if !should_replace => key,
+        former_key => {
+            former_key.map_or(Ok(()), |key| save_former_key(directory, key))?;
             let file = RecoveryKeyFile {
                 secret_key: RecoveryKey(rand::random()),
             };
@@ -45,4 +46,11 @@ pub fn install_recovery_key(directory: &Path, should_replace: bool) -> Result<()
         set_config_value(&node_directory, "cluster.recovery_public_key", value)?;
     }
     Ok(())
+}
+
+/// Until a node has the new key, only `secret_key` opens the log.
+fn save_former_key(directory: &Path, secret_key: RecoveryKey) -> Result<()> {
+    let prefix = hex::encode(&secret_key.derive_public_key().0[..4]);
+    let path = directory.join(format!("former-recovery-key-{prefix}.json"));
+    write_json_file(&path, &RecoveryKeyFile { secret_key })
 }

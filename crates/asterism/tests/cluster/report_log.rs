@@ -135,6 +135,14 @@ async fn recovery_key_is_replaced_only_on_request() {
     assert_ne!(config, former_config);
     directory.run_command("report-log set").await;
     assert_eq!(directory.read_file("node-1/config.toml"), config);
+
+    let former_key = directory.read_file("recovery-key.json");
+    directory
+        .run_command("report-log set --replace-recovery-key")
+        .await;
+    assert_ne!(directory.read_file("recovery-key.json"), former_key);
+    let mut paths = list_files(&directory.get_path("")).into_iter();
+    assert!(paths.any(|path| fs::read(path).unwrap() == former_key.as_bytes()));
 }
 
 #[tokio::test]

@@ -557,3 +557,26 @@ async fn import_of_totals_continues_only_in_its_first_epoch() {
     submit_total("next file", "a").await.unwrap();
     assert_eq!(mock.list_epochs(), [100, 100, 101]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn epoch_of_release_0_3_keeps_leading_zeros_until_it_ends() {
+    let (mock, directory) = (Mock::new(), copy_fixture("released-bulk-0.3"));
+    let count_new_shares = async || {
+        let store = FileStore::open(&directory).unwrap();
+        let connection = BulkSubmitter::connect(create_config(), mock.clone(), store);
+        let mut submitter = connection.await.unwrap();
+        mock.lock().reports.clear();
+        for client_id in ["77", "077"] {
+            let measurement = Measurement {
+                client_id: client_id.into(),
+                values: VALUES.map(String::from).into(),
+            };
+            submitter.submit("m0", &[measurement]).await.unwrap();
+        }
+        count_shares(&mock)[2]
+    };
+    // That release may have derived a secret from `077`, which must not change within the epoch.
+    assert_eq!(count_new_shares().await, 2);
+    mock.advance_time(7 * DAY_MS);
+    assert_eq!(count_new_shares().await, 1);
+}

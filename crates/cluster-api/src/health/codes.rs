@@ -139,6 +139,9 @@ define_codes! {
         "Start the node, or replace it with `asterism node add` and `asterism node remove`.";
     NodeNotReady = "node_not_ready", Warning Condition,
         "Wait until it has caught up. If it makes no progress, read its log.";
+    LinkBroken = "link_broken", Warning Condition,
+        "Repair the network, the firewall or the MTU between these nodes. Stop no other node until \
+         then, unless `asterism node check-stop` approves it.";
     DiskFailing = "disk_failing", Warning Condition,
         "Replace the disk. While `no_quorum`, `shard_unavailable` or `results_unavailable` is listed, \
          keep the data directory, and copy it to the new disk. Otherwise start the node without it.";

@@ -149,20 +149,13 @@ fn is_time_unconfirmed(status: &ClusterStatus) -> bool {
 }
 
 fn find_missing_collector(metadata: &Metadata, observations: &Observations) -> Option<Cause> {
-    // Storage nodes lack a collector only in a cluster with collector-only nodes.
-    let has_separate_collectors = metadata
-        .members
-        .values()
-        .any(|node| !node.member.is_storage);
     let takes_reports = |node: &NodeId| {
         // A node that is up lacks a report only for a moment.
         let observed = observations.nodes.get(node);
         observed.is_some_and(|observed| {
             observed.report.is_none_or(|report| {
                 !report.health.is_starting
-                    && (report.health.has_collector
-                        || !has_separate_collectors
-                        || !metadata.members[node].member.is_storage)
+                    && (report.health.has_collector || !metadata.members[node].member.is_storage)
             })
         })
     };

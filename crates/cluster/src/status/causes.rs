@@ -41,6 +41,7 @@ impl Inspector<'_> {
             .map(|cause| cause.with_nodes([self.node_id()]));
         HealthReport {
             causes: own_causes
+                .chain(self.find_broken_links())
                 .chain(self.list_shard_causes())
                 .chain(self.results.list_unreadable_causes())
                 .chain(self.replayer.list_causes(self.sync))
@@ -135,6 +136,17 @@ impl Inspector<'_> {
             ),
         };
         Some(Cause::new(code, format!("{subject}: {}", failure.message)))
+    }
+
+    /// Names this node and the peers whose pings arrive only through a third node.
+    fn find_broken_links(&self) -> Option<Cause> {
+        let mut peers = self.peers.list_unreachable_peers(self.now_ms());
+        peers.retain(|&node| self.peers.is_up(node, self.now_ms()));
+        let message = "Nodes that are up reach each other only through a third node";
+        (!peers.is_empty()).then(|| {
+            let nodes = peers.into_iter().chain([self.node_id()]);
+            Cause::new(CauseCode::LinkBroken, message).with_nodes(nodes)
+        })
     }
 
     /// Lists the causes that concern a shard as a whole, and so name no node.

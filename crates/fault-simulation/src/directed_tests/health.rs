@@ -221,6 +221,16 @@ fn cluster_without_a_collector_is_critical() {
 }
 
 #[test]
+fn cluster_of_storage_nodes_without_a_collector_is_critical() {
+    let mut simulation = start_cluster(create_scenario(600, 1));
+    simulation.execute_command(AdminCommand::RemoveNode(COLLECTOR_NODE), |_| {});
+    simulation.wait_for_status("the node is removed", TIMEOUT_MS, |status| {
+        status.find_node(COLLECTOR_NODE).is_none()
+    });
+    simulation.wait_for_cause(CauseCode::NoCollector, 3000);
+}
+
+#[test]
 fn lone_node_names_the_missing_majority_and_no_clock_offset() {
     let mut simulation = start_cluster(create_scenario(600, 1));
     for id in [NodeId(2), NodeId(3), COLLECTOR_NODE] {

@@ -104,6 +104,29 @@ fn replacing_disks_in_turn_by_the_stop_check_loses_no_result() {
 }
 
 #[test]
+fn stop_check_refuses_the_node_through_which_two_others_communicate() {
+    let [first, forwarder, third] = STORAGE_NODES;
+    for links in [&[(first, third)][..], &[(first, third), (third, first)]] {
+        let mut simulation = start_cluster(0, create_scenario(60, 1));
+        let end_ms = simulation.now_ms + 30_000;
+        (simulation.network.blocked_until_ms).extend(links.iter().map(|&link| (link, end_ms)));
+        simulation.run_for(15_000);
+        let cause = simulation.wait_for_cause(CauseCode::LinkBroken, 1000);
+        assert_eq!(cause.nodes, [first, third]);
+        assert_eq!(
+            simulation.list_stop_risks(forwarder)[..2],
+            [StopRisk::BrokenLink(third), StopRisk::MetadataMajority]
+        );
+        for id in [first, third] {
+            assert_eq!(simulation.list_stop_risks(id), []);
+        }
+        simulation.run_for(20_000);
+        assert_eq!(simulation.list_stop_risks(forwarder), []);
+        simulation.finish_run();
+    }
+}
+
+#[test]
 fn approved_erasure_loses_no_majority_to_a_file_that_only_a_start_reads() {
     for name in ["/log/0", "/manifest"] {
         erase_beside_damaged_file(name, 30_000).finish_run();
