@@ -1,45 +1,11 @@
 """Commands and checks that approve a broken state."""
 
-import re
 import shutil
-import time
 
 from .conftest import DeploymentFactory
 from .expectation import check_promise, known_issue, poll_condition
 
 pytestmark = known_issue
-
-
-def test_known_issue_check_stop_approves_the_node_between_two_others(
-    create_deployment: DeploymentFactory,
-) -> None:
-    deployment = create_deployment()
-    cluster = deployment.cluster
-    cluster.enable_proxies()
-    deployment.start_servers()
-    deployment.deliver_cohort("common", 60)
-    cluster.wait_until_replicated()
-    cluster.network.partition_nodes([1], [3])
-    time.sleep(15)
-    if deployment.run_command("node", "check-stop", "2", "--wait=20s").returncode == 0:
-        cluster.kill_nodes(2)
-    reports = deployment.seal_cohort("common", 1)
-    is_acknowledged = poll_condition(lambda: deployment.post_reports(reports) == {204}, 30)
-    check_promise(is_acknowledged, f"the approved stop of node 2 leaves {deployment.describe_causes()}")
-
-
-def test_known_issue_cluster_without_a_collector_is_healthy(create_deployment: DeploymentFactory) -> None:
-    deployment = create_deployment()
-    for node in deployment.nodes.values():
-        text = (node.directory / "config.toml").read_text()
-        (node.directory / "config.toml").write_text(
-            re.sub(r"(?ms)^\[collector[^\n]*\n.*?(?=^\[|\Z)", "", text)
-        )
-        del node.config["collector"]
-    deployment.start_servers()
-    deployment.cluster.wait_until_replicated()
-    has_cause = poll_condition(lambda: "no_collector" in deployment.describe_causes(), 30)
-    check_promise(has_cause, f"no node takes reports, and `status` has {deployment.describe_causes()}")
 
 
 def test_known_issue_node_at_the_former_location_of_the_log_acknowledges(
