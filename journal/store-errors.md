@@ -17,7 +17,7 @@ The backends in `report-log/src/backends/` execute a request once, and answer on
 | Who parses a listing | `s3/src/listing.rs` | `object_store` 0.14 accepts any XML document as an empty listing, since each field of its `ListResponse` has a default |
 | After an error | Keep the client, and read the credentials again | The client was discarded, so each error cost three more requests while all others waited |
 
-Three callers still give up. A recovery does so after 5 s, because an operator waits, and the command then asks the next node. A download of a result file does too, because it has other sources.
+Three callers still give up. A recovery does so after 5 s, because an operator waits, and the command then asks the next node. A download of a result file does too in an outage, because it has other sources.
 The write of a snapshot is planned again after 5 s, because its number is only known to be free shortly after a load.
 
 ## Telling one node's fault from an outage

@@ -205,6 +205,12 @@ pub enum Unavailable {
     /// The node cannot write the reports to the report log. No node sends this to another.
     #[error("the store of the report log is down, too slow, or not this cluster's")]
     ReportLog,
+    /// A command may have taken effect, or may still do so, but the report log is not known to have it.
+    #[error(
+        "the report log has not confirmed the command, so its outcome is unknown; repeat it once \
+         `asterism status` lists no failure of the log's store"
+    )]
+    UnloggedCommand,
 }
 
 /// A resource that must be shared fairly, because little of it is left. Later ones are more urgent.

@@ -14,7 +14,7 @@ use crate::ids::{RaftGroupId, ReplicaId};
 use crate::message::{Request, Response};
 use crate::rebuild::RebuildCall;
 
-const CALL_TIMEOUT_MS: u64 = 5000;
+pub(crate) const CALL_TIMEOUT_MS: u64 = 5000;
 /// Retries end after this time, which covers an election.
 const RETRY_TIMEOUT_MS: u64 = 6000;
 const RETRY_DELAY_MS: u64 = 50;
@@ -49,6 +49,9 @@ pub(crate) enum Continuation {
     NodeCommand(Reply<Result<(), AdminError>>),
     /// The read of the metadata that makes a committed command visible on this node.
     CommandResult(Reply<Result<(), AdminError>>),
+    /// The same read, after which the command waits for the report log.
+    CommandVersion(Reply<Result<(), AdminError>>),
+    CommandSnapshot(Reply<Result<(), AdminError>>),
     None,
 }
 

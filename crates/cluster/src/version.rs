@@ -12,7 +12,7 @@ use asterism_shard::ShardQuery;
 use asterism_storage::FormatVersion;
 
 use crate::message::{Message, Request, Response};
-use crate::metadata::{Change, RelayChange};
+use crate::metadata::{Change, FactChange, RelayChange};
 
 /// The version of release 0.3.1. A node reads what earlier releases stored, but ignores their frames.
 pub(crate) const OLDEST_PEER_VERSION: FormatVersion = FormatVersion::V4;
@@ -45,6 +45,7 @@ impl Versioned for Request {
     fn get_required_version(&self) -> FormatVersion {
         match self {
             Self::Execute(command) => command.get_required_version(),
+            Self::AwaitSnapshot(_) => FormatVersion::V6,
             Self::CheckHistory(_) => FormatVersion::V5,
             Self::Intake { .. }
             | Self::ReadShard(
@@ -76,7 +77,9 @@ impl Versioned for Request {
 impl Versioned for Response {
     fn get_required_version(&self) -> FormatVersion {
         match self {
-            Self::Failed(Unavailable::ReportLog) => FormatVersion::V6,
+            Self::Failed(Unavailable::ReportLog | Unavailable::UnloggedCommand) => {
+                FormatVersion::V6
+            }
             Self::Replayed(_)
             | Self::Failed(Unavailable::Replaying(_))
             | Self::IntakeCommitted(..)
@@ -168,6 +171,7 @@ impl Versioned for Change {
             | Self::History(_)
             | Self::SkipVersions(_)
             | Self::RecordLostEpoch(..) => OLDEST_PEER_VERSION,
+            Self::Fact(FactChange::RecordUnmergedStart) => FormatVersion::V6,
             Self::Fact(_) | Self::Rebuild(_) | Self::Log(..) => FormatVersion::V5,
         }
     }

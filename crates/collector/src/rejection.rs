@@ -143,7 +143,9 @@ impl Rejection {
             Self::Cluster(Unavailable::DiskFull) | Self::EpochShareExceeded(_) => {
                 (Status::Unavailable, "disk_full")
             }
-            Self::Cluster(Unavailable::ReportLog) => (Status::Unavailable, "report_log"),
+            Self::Cluster(Unavailable::ReportLog | Unavailable::UnloggedCommand) => {
+                (Status::Unavailable, "report_log")
+            }
             Self::Cluster(Unavailable::Timeout) => (Status::Unavailable, "commit_timeout"),
             // Only reads and downloads have these causes.
             Self::Cluster(

@@ -16,6 +16,7 @@ use bytes::Bytes;
 use rand::{RngExt, seq::IteratorRandom};
 
 use super::cleaner::{Cleaner, Deletion};
+use super::confirmations::Confirmations;
 use super::lane::Lane;
 use super::loader::{FactLoader, LoggedFacts};
 use super::objects::{self, Snapshot};
@@ -72,6 +73,7 @@ pub(crate) struct FactLogger {
     /// The epochs whose wrapped key a writer does not find, although a snapshot may name it.
     missing_keys: BTreeSet<Epoch>,
     commands: VecDeque<(Caller, AdminCommand)>,
+    confirmations: Confirmations,
     /// The epochs whose result files a majority has, with their digests.
     due_closes: Vec<(Epoch, Vec<Option<Digest>>)>,
     logged_results: BTreeSet<ResultId>,
@@ -137,6 +139,9 @@ impl FactLogger {
         self.is_replay_requested = self.is_replay_proposed;
         self.halt = self.find_halt(context, &metadata);
         self.other_keys = collect_other_keys(context, peers, &metadata, self.get_snapshot());
+        let logged = (self.logged.as_ref().and_then(|own| own.snapshot.as_ref()))
+            .filter(|_| self.halt.is_none() && !self.has_store_loss && self.is_merged(&metadata));
+        (self.confirmations).answer_callers(context, &metadata, logged.map(|own| &*own.metadata));
         if let Some(change) = self.plan_change(context, &metadata) {
             return propose_change(replica, change);
         }
@@ -145,12 +150,15 @@ impl FactLogger {
         let is_log_checked =
             self.halt.is_none() && (self.logged.is_some() || !self.is_store_usable(now_ms));
         if is_log_checked && sync.metadata().is_none() && !self.is_replay_proposed {
-            let changes = [Change::Fact(FactChange::RequestReplays)];
+            let mut changes = vec![Change::Fact(FactChange::RequestReplays)];
+            if self.logged.is_none() && metadata.supports_v6() {
+                changes.push(Change::Fact(FactChange::RecordUnmergedStart));
+            }
             self.is_replay_proposed = replica.propose_changes(None, &changes).is_ok();
             return;
         }
         if self.halt.is_some() || self.lane.get_error().is_some() {
-            self.reject_commands(context);
+            self.fail_commands(context, &metadata);
         }
         if self.lane.is_ready(now_ms) {
             self.start_operation(context, &metadata);
@@ -173,8 +181,12 @@ impl FactLogger {
             return changes;
         }
         let is_store_up = self.is_store_usable(context.now_ms());
-        let is_enabled = metadata.facts.is_enabled || self.halt.is_some();
-        if !is_enabled || metadata.facts.is_suspended || is_store_up && !self.is_merged(metadata) {
+        // The first load shows whose log it is. The files of `init` may have replaced a cluster's
+        // state, so no first epoch is created without it. A cluster that has run without a log goes
+        // on so, and can still take a wrong `[report_log]` back.
+        let may_skip_load = !is_store_up && !metadata.epochs.is_empty();
+        let may_plan = metadata.facts.is_enabled || self.halt.is_some() || may_skip_load;
+        if !may_plan || metadata.facts.is_suspended || is_store_up && !self.is_merged(metadata) {
             return Vec::new();
         }
         if !metadata.facts.is_enabled {
@@ -214,6 +226,17 @@ impl FactLogger {
         }
         self.commands.push_back((caller, command));
         Ok(())
+    }
+
+    /// Answers `caller` once a snapshot has the facts of `version`.
+    pub fn await_snapshot(
+        &mut self,
+        caller: Caller,
+        version: u64,
+        now_ms: u64,
+    ) -> Result<(), Unavailable> {
+        self.term.ok_or(Unavailable::NoQuorum)?;
+        self.confirmations.add_caller(caller, version, now_ms)
     }
 
     /// Returns whether the leader `replica` may show its metadata to a node that has just started.
@@ -355,8 +378,6 @@ impl FactLogger {
     }
 
     fn plan_change(&mut self, context: &mut Context, metadata: &Metadata) -> Option<FactChange> {
-        let now_ms = context.now_ms();
-        let is_failing = self.lane.is_failing(now_ms, OUTAGE_TIMEOUT_MS);
         if let Some(halt) = &self.halt {
             let is_suspended = metadata.facts.is_enabled || matches!(halt, Halt::Outdated(_));
             return (is_suspended != metadata.facts.is_suspended)
@@ -365,10 +386,7 @@ impl FactLogger {
         if std::mem::take(&mut self.has_store_loss) {
             return Some(FactChange::RecordStoreLoss);
         }
-        // The first load shows whose log it is. The files of `init` may have replaced a cluster's
-        // state, so no first epoch is created without that load.
-        let may_skip_load = is_failing && !metadata.epochs.is_empty();
-        if !metadata.facts.is_enabled && (may_skip_load || self.logged.is_some()) {
+        if !metadata.facts.is_enabled && self.logged.is_some() {
             let logged_id = self.get_snapshot().map(|own| own.metadata.facts.cluster_id);
             let cluster_id = logged_id.unwrap_or_else(|| context.rng.random());
             return Some(FactChange::Enable { cluster_id });
@@ -378,6 +396,9 @@ impl FactLogger {
                 snapshot.sequence,
                 snapshot.metadata.clone(),
             ));
+        }
+        if metadata.facts.unmerged_version.is_some() && self.logged.is_some() {
+            return Some(FactChange::ConfirmSnapshot(metadata.facts.sequence));
         }
         if metadata.facts.is_suspended && self.logged.is_some() {
             return Some(FactChange::SetSuspended(false));
@@ -404,13 +425,20 @@ impl FactLogger {
         (!epochs.is_empty()).then_some(FactChange::ConfirmKeys(epochs))
     }
 
-    fn reject_commands(&mut self, context: &mut Context) {
-        let Some(cause) = self.find_cause() else {
-            return;
-        };
+    /// A caller repeats its command, and the write of an earlier attempt may still take effect. So
+    /// only a log that this history cannot write rejects one.
+    fn fail_commands(&mut self, context: &mut Context, metadata: &Metadata) {
+        let halt_cause = self.find_cause().filter(|_| self.halt.is_some());
         for (caller, _) in self.commands.drain(..) {
-            let reason = format!("a new metric needs the report log. {}", cause.message);
-            context.send_response(caller, Response::Rejected(reason));
+            let response = match &halt_cause {
+                Some(cause) => Response::Rejected(format!(
+                    "a new metric needs the report log. {}",
+                    cause.message
+                )),
+                None if metadata.supports_v6() => Response::Failed(Unavailable::UnloggedCommand),
+                None => Response::Failed(Unavailable::Timeout),
+            };
+            context.send_response(caller, response);
         }
     }
 

@@ -4,6 +4,7 @@
 //! (`loader`), and [`crate::metadata`] has the rules of the union. See `journal/logged-facts.md`.
 
 mod cleaner;
+mod confirmations;
 mod lane;
 mod loader;
 mod logger;

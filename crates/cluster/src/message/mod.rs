@@ -334,6 +334,8 @@ pub(crate) enum Request {
     ReplayInput(ReplayInput),
     /// Asks the leader of the metadata group to commit changes.
     CommitLog(Vec<(Epoch, LogChange)>),
+    /// Asks the leader of the metadata group to answer once a snapshot has the facts of this version.
+    AwaitSnapshot(u64),
 }
 
 /// Send it with `Context::call_with_retries`, and repeat it for as long as the evidence remains.

@@ -46,6 +46,10 @@ pub(crate) struct FactsRecord {
     /// The value of `sequence` when `recover` last accepted an empty store.
     #[serde(default, with = "asterism_storage::since_v6")]
     replaced_sequence: u64,
+    /// The version at which a restarted leader went on without having read the log, until one has.
+    /// The versions since then do not show that this history is later than the log's.
+    #[serde(default, with = "asterism_storage::since_v6")]
+    pub unmerged_version: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -69,6 +73,8 @@ pub(crate) enum FactChange {
     RecordStoreLoss,
     /// The last snapshot has the keys of these epochs, or they no longer have one.
     ConfirmKeys(BTreeSet<Epoch>),
+    /// Sets [`FactsRecord::unmerged_version`].
+    RecordUnmergedStart,
 }
 
 /// Why the metadata cannot merge a snapshot without `recover`.
@@ -305,7 +311,12 @@ impl Metadata {
                 self.facts.sequence = sequence;
             }
             FactChange::Merge(..) => {}
-            FactChange::ConfirmSnapshot(sequence) => self.facts.sequence = sequence,
+            FactChange::RecordUnmergedStart => {
+                self.facts.unmerged_version.get_or_insert(self.version);
+            }
+            FactChange::ConfirmSnapshot(sequence) => {
+                (self.facts.sequence, self.facts.unmerged_version) = (sequence, None);
+            }
             FactChange::ConfirmGeneration(generation) => self.facts.generation = generation,
             FactChange::ConfirmCloseMarker(epoch) => _ = self.facts.marked_closes.insert(epoch),
             FactChange::ConfirmDeletion(epoch) => _ = self.facts.pending_deletions.remove(&epoch),
@@ -355,7 +366,8 @@ impl Metadata {
     /// Adds the facts of `logged`. One from this state's own past changes nothing. Returns whether
     /// `logged` proves that this state has lost a commit.
     fn merge_snapshot(&mut self, logged: &Self) -> bool {
-        let is_later = logged.version >= self.version;
+        let own_version = self.facts.unmerged_version.take().unwrap_or(self.version);
+        let is_later = logged.version >= own_version;
         // A leader writes a snapshot only after it has merged or written its predecessor.
         let is_foreign = is_later || logged.facts.sequence > self.facts.sequence;
         self.version = self.version.max(logged.version + 1);

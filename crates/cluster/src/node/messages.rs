@@ -316,6 +316,9 @@ impl Node {
                     replica.propose_changes(Some(caller), &[Change::Admin(command)])?;
                 }
             }
+            Request::AwaitSnapshot(version) => {
+                (self.facts).await_snapshot(caller, version, context.now_ms())?
+            }
             Request::Recovery(request) => return self.handle_recovery_request(caller, *request),
             Request::Replay(assignment) => {
                 let inputs = borrow_rebuild_inputs!(self);
@@ -503,7 +506,18 @@ impl Node {
                     self.handle_replica_error(group, id, error);
                 }
             }
-            Continuation::Command(reply) => requests::finish_command(context, response, reply),
+            Continuation::Command(reply) => match requests::convert_command_response(response) {
+                Ok(()) => context
+                    .call_with_retries(Request::ReadMetadata, Continuation::CommandVersion(reply)),
+                Err(error) => reply(Err(error)),
+            },
+            Continuation::CommandVersion(reply) => {
+                requests::await_snapshot(context, response, reply)
+            }
+            Continuation::CommandSnapshot(reply) => reply(match response {
+                Response::Committed => Ok(()),
+                _ => Err(Unavailable::UnloggedCommand.into()),
+            }),
             Continuation::NodeCommand(reply) => reply(requests::convert_command_response(response)),
             Continuation::CommandResult(reply) => reply(metadata_result.map_err(Into::into)),
             Continuation::None => {}

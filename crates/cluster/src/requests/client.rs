@@ -101,7 +101,24 @@ pub(crate) fn start_command(
     context.call_with_retries(Request::Execute(command), continuation);
 }
 
-/// A committed command is answered once this node's view shows its effect.
+/// Takes the read of the metadata that has followed a command's commit. The command succeeds only
+/// once the report log has that version.
+pub(crate) fn await_snapshot(
+    context: &mut Context,
+    response: Response,
+    reply: Reply<Result<(), AdminError>>,
+) {
+    match response {
+        Response::Metadata(metadata) if metadata.facts.is_enabled && metadata.supports_v6() => {
+            let request = Request::AwaitSnapshot(metadata.version);
+            context.call_with_retries(request, Continuation::CommandSnapshot(reply));
+        }
+        Response::Metadata(_) => reply(Ok(())),
+        other => reply(Err(other.get_failure().into())),
+    }
+}
+
+/// A committed recovery is answered once this node's view shows its effect.
 pub(crate) fn finish_command(
     context: &mut Context,
     response: Response,

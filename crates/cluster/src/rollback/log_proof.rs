@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 
+use asterism_cluster_api::EpochState;
 use asterism_protocol::Epoch;
 use asterism_report_log::{StoreResponse, StreamEnd, StreamId};
 use asterism_shard::{Position, ShardId};
@@ -48,10 +49,12 @@ impl RollbackDetector {
         };
         let mut live_epochs =
             (scope.get_known_metadata().into_iter()).flat_map(Metadata::iterate_live_epochs);
-        content
-            .closes
-            .iter()
-            .all(|&epoch| scope.is_close_known(epoch))
+        // A marker follows the commit of the state `Closing`, and precedes that of the close.
+        let is_closing = |epoch| {
+            let record = (scope.get_known_metadata()).and_then(|known| known.epochs.get(&epoch));
+            record.is_some_and(|record| record.state == EpochState::Closing)
+        };
+        (content.closes.iter()).all(|&epoch| scope.is_close_known(epoch) || is_closing(epoch))
             && live_epochs.all(|(epoch, record)| {
                 scope.is_close_known(epoch) || has_recorded_objects(content, epoch, record)
             })

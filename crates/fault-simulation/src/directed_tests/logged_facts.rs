@@ -1,6 +1,8 @@
 //! The metadata and the results outlive all nodes, because the report log has them.
 
-use asterism_cluster_api::{AdminCommand, AdminError, CauseCode, EpochState, NodeId, RecoveryKey};
+use asterism_cluster_api::{
+    AdminCommand, AdminError, CauseCode, EpochState, NodeId, RecoveryKey, Unavailable,
+};
 use asterism_protocol::{Epoch, Metric};
 use rayon::prelude::*;
 
@@ -418,10 +420,7 @@ fn outage_of_the_store_delays_a_close_a_new_metric_and_an_epoch_without_a_logged
         assert_eq!((epochs.len(), epochs[0].state), (2, EpochState::Closing));
         assert!(simulation.has_cause(NODES[0], CauseCode::FactsNotLogged));
         let result = simulation.register_metric("later");
-        assert!(
-            matches!(result, Some(Err(AdminError::Rejected(_)))),
-            "{result:?}"
-        );
+        assert_eq!(result, Some(Err(Unavailable::UnloggedCommand.into())));
         simulation.store.outage = None;
         simulation.wait_for_new_commit();
         // The log catches up, and then suffices for a recovery.

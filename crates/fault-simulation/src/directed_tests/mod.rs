@@ -13,6 +13,7 @@ mod idle_epochs;
 mod known_issues;
 mod log_replay;
 mod log_streams;
+mod logged_commands;
 mod logged_facts;
 mod lost_history;
 mod node_health;

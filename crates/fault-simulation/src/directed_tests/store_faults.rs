@@ -424,3 +424,37 @@ fn close_on_a_full_store_waits_with_a_cause_until_the_store_is_enlarged() {
 fn known_issue_close_frees_a_full_store() {
     wait_for_deletion(&mut start_with_full_store(), 120_000);
 }
+
+#[test]
+fn majority_that_restarts_after_the_close_marker_needs_no_third_node() {
+    let mut simulation = start_loaded_cluster(20);
+    let marker_key = asterism_report_log::format_close_marker_key(EPOCH);
+    while !simulation.store.memory.objects.contains_key(&marker_key) {
+        simulation.run_for(5);
+    }
+    // The saved copy of the metadata then has the state `Closing`.
+    simulation.store.outage = Some(StoreOutage::Refused);
+    simulation.run_for(2000);
+    for id in Vec::from_iter(simulation.hosts.keys().copied()) {
+        simulation.inject_crash(id, if id == NodeId(3) { 600_000 } else { 100 });
+    }
+    simulation.store.outage = None;
+    wait_for_acknowledgement(&mut simulation, 30_000);
+}
+
+#[test]
+fn store_that_never_answers_enables_no_log() {
+    let mut simulation = super::rollbacks::start_without_log(create_outage_scenario(20));
+    simulation.run_for(5000);
+    simulation.store.outage = Some(StoreOutage::Refused);
+    for has_report_log in [true, false] {
+        simulation.scenario.has_report_log = has_report_log;
+        simulation.restart_nodes();
+        simulation.run_for(45_000);
+        wait_for_acknowledgement(&mut simulation, 10_000);
+    }
+    simulation.store.outage = None;
+    simulation.wait_for_status("each ended epoch closes", 30_000, |status| {
+        status.epochs[3].state == EpochState::Closed
+    });
+}
