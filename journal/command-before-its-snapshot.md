@@ -24,3 +24,4 @@ The leader rejected a repeated command, although its first write might have take
 **Costs.** Each command waits for one write to the store. During an outage, every command that changes the metadata reports an unknown outcome, except `recover` and `epoch force-close`. The first two fixes need version 6 on all nodes.
 
 **What remains.** Between such a restore and the return of the store, closed epochs are served with the hidden rows of the old copies.
+`known_issue_restored_nodes_serve_their_old_settings_until_the_store_returns` is expected to fail.

@@ -2,11 +2,16 @@
 
 import re
 import time
+from pathlib import Path
 
-from asterism_check.polling import sleep_until
+from asterism_check.client.endpoints import Response
+from asterism_check.client.sealing import Metric
+from asterism_check.harness.mock_server import Request
+from asterism_check.polling import sleep_until, wait_until
 
+from .bucket import Bucket
 from .conftest import DeploymentFactory
-from .deployment import RESERVE_MIB, format_schedule
+from .deployment import METRIC, RESERVE_MIB, Deployment, format_schedule
 from .expectation import check_promise, poll_condition
 from .volumes import set_free_space
 
@@ -68,3 +73,93 @@ def test_cluster_without_a_collector_has_a_cause(create_deployment: DeploymentFa
     deployment.cluster.wait_until_replicated()
     has_cause = poll_condition(lambda: "no_collector" in deployment.describe_causes(), 30)
     check_promise(has_cause, f"no node takes reports, and `status` has {deployment.describe_causes()}")
+
+
+def hide_row(deployment: Deployment, value: str) -> bool:
+    command = ("rows", "hide", f"--metric={METRIC.name}", f"--value={value}")
+    return deployment.run_command(*command).returncode == 0
+
+
+def test_recovery_undoes_no_command_that_has_succeeded(create_deployment: DeploymentFactory) -> None:
+    deployment = create_deployment()
+    deployment.start_servers()
+    deployment.deliver_cohort("personal", 60)
+    deployment.wait_for_counts({"personal": 60})
+    time.sleep(3)
+    unmounted_directory = deployment.log_directory.rename(deployment.directory / "unmounted")
+    is_hidden = hide_row(deployment, "personal")
+    deployment.cluster.kill_nodes(*deployment.nodes)
+    unmounted_directory.rename(deployment.log_directory)
+    deployment.recover_from_empty_disks()
+    counts, _ = deployment.wait_for_read()
+    check_promise(not (is_hidden and counts), f"`rows hide` has succeeded, and the rows are {counts}")
+
+
+def test_restore_before_the_store_keeps_a_logged_command(
+    create_deployment: DeploymentFactory,
+) -> None:
+    deployment = create_deployment()
+    deployment.start_servers()
+    for value in ("first", "second"):
+        deployment.deliver_cohort(value, 60)
+    deployment.wait_for_counts({"first": 60, "second": 60})
+    # The copies then have a record of the metric, as they do with a description or an owner.
+    assert hide_row(deployment, "first")
+    time.sleep(3)
+    deployment.copy_disks()
+    assert hide_row(deployment, "second")
+    time.sleep(10)
+    deployment.cluster.kill_nodes(*deployment.nodes)
+    unmounted_directory = deployment.log_directory.rename(deployment.directory / "unmounted")
+    deployment.restore_disks()
+    time.sleep(8)
+    unmounted_directory.rename(deployment.log_directory)
+    deployment.wait_for_read()
+    time.sleep(15)
+    counts, _ = deployment.wait_for_read()
+    check_promise(not counts, f"the hidden rows {counts} are published again")
+
+
+def test_rejected_metric_is_never_registered(create_deployment: DeploymentFactory, tmp_path: Path) -> None:
+    """The store writes the snapshot, answers 500, and is then down until the command has ended."""
+    with Bucket() as bucket:
+        deployment = create_deployment(bucket.format_init_options(tmp_path))
+        deployment.start_servers()
+        time.sleep(3)
+
+        def fail_after_snapshot(request: Request) -> Response:
+            response = bucket.execute_request(request)
+            if request.method != "PUT" or "/facts/" not in request.path:
+                return response
+            bucket.handle_request = lambda _: Response(503)
+            return Response(500)
+
+        (path := tmp_path / "later.toml").write_text(Metric("later", (("other", 8),)).format_toml())
+        bucket.handle_request = fail_after_snapshot
+        result = deployment.run_command("metrics", "apply", str(path))
+        bucket.handle_request = bucket.execute_request
+        time.sleep(10)
+        metrics = wait_until(lambda: deployment.query_operator("/v1/metrics"), "the metrics are listed")
+    # Status 422 is a rejection. A 503 or a timeout leaves the outcome unknown, which would be correct.
+    is_registered = any(metric["name"] == "later" for metric in metrics["metrics"])
+    check_promise(not ("422" in result.stderr and is_registered), f"registered after {result.stderr!r}")
+
+
+def test_restart_during_a_close_needs_no_third_node(
+    create_deployment: DeploymentFactory,
+) -> None:
+    deployment = create_deployment(format_schedule(3600, 15, 4))
+    deployment.start_servers()
+    deployment.deliver_cohort("common", 60)
+    sleep_until(deployment.schedule.get_end_time(0) + 0.5)
+    deployment.deliver_reports(deployment.seal_cohort("common", 60, 1))
+    deployment.wait_for_counts({"common": 60}, 1)
+    deadline = time.monotonic() + 30
+    while not any(deployment.log_directory.glob("closes/*")):
+        assert time.monotonic() < deadline, "the close has not begun"
+        time.sleep(0.01)
+    time.sleep(0.05)
+    deployment.cluster.kill_nodes(1, 2, 3)
+    deployment.cluster.start_nodes(1, 2)
+    is_readable = poll_condition(lambda: deployment.read_counts(1), 60)
+    check_promise(is_readable, f"epoch 1 is unreadable for 60 s, with {deployment.describe_causes()}")

@@ -6,12 +6,9 @@ import time
 from dataclasses import replace
 from pathlib import Path
 
-from asterism_check.client.endpoints import Response
-from asterism_check.client.sealing import Metric, seal_report
-from asterism_check.harness.mock_server import Request
+from asterism_check.client.sealing import seal_report
 from asterism_check.polling import wait_until
 
-from .bucket import Bucket
 from .conftest import DeploymentFactory
 from .deployment import METRIC, Deployment
 from .expectation import check_promise, known_issue
@@ -35,11 +32,6 @@ def deliver_to_one_stream(deployment: Deployment) -> set[Path]:
 def check_count_or_mark(deployment: Deployment) -> None:
     counts, is_marked = deployment.wait_for_read()
     check_promise(counts == {"common": 100} or is_marked, f"100 clients became {counts} without a mark")
-
-
-def hide_row(deployment: Deployment, value: str) -> bool:
-    command = ("rows", "hide", f"--metric={METRIC.name}", f"--value={value}")
-    return deployment.run_command(*command).returncode == 0
 
 
 def test_known_issue_rebuild_misses_the_loss_of_the_newest_objects(
@@ -96,70 +88,3 @@ def test_known_issue_rebuild_seals_a_published_row_again(create_deployment: Depl
     counts, is_marked = deployment.wait_for_read()
     message = f"{len(counts)} of {len(published)} published rows remain without a mark"
     check_promise(counts.keys() == published.keys() or is_marked, message)
-
-
-def test_known_issue_recovery_undoes_a_command_of_an_outage(create_deployment: DeploymentFactory) -> None:
-    deployment = create_deployment()
-    deployment.start_servers()
-    deployment.deliver_cohort("personal", 60)
-    deployment.wait_for_counts({"personal": 60})
-    time.sleep(3)
-    unmounted_directory = deployment.log_directory.rename(deployment.directory / "unmounted")
-    is_hidden = hide_row(deployment, "personal")
-    deployment.cluster.kill_nodes(*deployment.nodes)
-    unmounted_directory.rename(deployment.log_directory)
-    deployment.recover_from_empty_disks()
-    counts, _ = deployment.wait_for_read()
-    check_promise(not (is_hidden and counts), f"`rows hide` has succeeded, and the rows are {counts}")
-
-
-def test_known_issue_restore_before_the_store_ignores_a_logged_command(
-    create_deployment: DeploymentFactory,
-) -> None:
-    deployment = create_deployment()
-    deployment.start_servers()
-    for value in ("first", "second"):
-        deployment.deliver_cohort(value, 60)
-    deployment.wait_for_counts({"first": 60, "second": 60})
-    # The copies then have a record of the metric, as they do with a description or an owner.
-    assert hide_row(deployment, "first")
-    time.sleep(3)
-    deployment.copy_disks()
-    assert hide_row(deployment, "second")
-    time.sleep(10)
-    deployment.cluster.kill_nodes(*deployment.nodes)
-    unmounted_directory = deployment.log_directory.rename(deployment.directory / "unmounted")
-    deployment.restore_disks()
-    time.sleep(8)
-    unmounted_directory.rename(deployment.log_directory)
-    deployment.wait_for_read()
-    time.sleep(15)
-    counts, _ = deployment.wait_for_read()
-    check_promise(not counts, f"the hidden rows {counts} are published again")
-
-
-def test_known_issue_rejected_metric_is_registered_later(
-    create_deployment: DeploymentFactory, tmp_path: Path
-) -> None:
-    """The store writes the snapshot, answers 500, and is then down until the command has ended."""
-    with Bucket() as bucket:
-        deployment = create_deployment(bucket.format_init_options(tmp_path))
-        deployment.start_servers()
-        time.sleep(3)
-
-        def fail_after_snapshot(request: Request) -> Response:
-            response = bucket.execute_request(request)
-            if request.method != "PUT" or "/facts/" not in request.path:
-                return response
-            bucket.handle_request = lambda _: Response(503)
-            return Response(500)
-
-        (path := tmp_path / "later.toml").write_text(Metric("later", (("other", 8),)).format_toml())
-        bucket.handle_request = fail_after_snapshot
-        result = deployment.run_command("metrics", "apply", str(path))
-        bucket.handle_request = bucket.execute_request
-        time.sleep(10)
-        metrics = wait_until(lambda: deployment.query_operator("/v1/metrics"), "the metrics are listed")
-    # Status 422 is a rejection. A 503 or a timeout leaves the outcome unknown, which would be correct.
-    is_registered = any(metric["name"] == "later" for metric in metrics["metrics"])
-    check_promise(not ("422" in result.stderr and is_registered), f"registered after {result.stderr!r}")

@@ -65,8 +65,8 @@ fn registration_whose_write_may_have_taken_effect_is_not_rejected() {
     }
 }
 
-#[test]
-fn restored_nodes_adopt_a_logged_command_although_they_start_before_the_store() {
+/// Returns nodes from before a successful command that have run for 20 s without the store.
+fn restore_nodes_before_the_store() -> Simulation {
     let mut simulation = start_cluster();
     let old_disks = NODES.map(|id| (id, simulation.copy_disk(id, RestoreMethod::FileCopy)));
     assert_eq!(set_drain_timeout(&mut simulation, 7000), Some(Ok(())));
@@ -75,6 +75,22 @@ fn restored_nodes_adopt_a_logged_command_although_they_start_before_the_store() 
         simulation.replace_disk(id, disk, 100);
     }
     simulation.run_for(20_000);
+    simulation
+}
+
+#[test]
+#[should_panic(expected = "the nodes serve the setting of their old copies")]
+fn known_issue_restored_nodes_serve_their_old_settings_until_the_store_returns() {
+    let status = restore_nodes_before_the_store().fetch_status();
+    assert!(
+        status.is_none_or(|status| status.settings.drain_timeout_s == Some(7000)),
+        "the nodes serve the setting of their old copies"
+    );
+}
+
+#[test]
+fn restored_nodes_adopt_a_logged_command_although_they_start_before_the_store() {
+    let mut simulation = restore_nodes_before_the_store();
     simulation.store.outage = None;
     wait_for_drain_timeout(&mut simulation, 7000);
 }
