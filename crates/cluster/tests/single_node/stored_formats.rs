@@ -140,7 +140,7 @@ fn stray_entries_stop_nothing_and_are_deleted_only_with_their_epoch_and_a_warnin
     }
 }
 
-/// Returns `content` with version 7 and a valid checksum, unless its format has no version.
+/// Returns `content` with version 99 and a valid checksum, unless its format has no version.
 fn create_later_version(content: &[u8]) -> Option<Vec<u8>> {
     let mut content = content.to_vec();
     let checksum_offset = content.len() - 4;
