@@ -399,6 +399,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A report was accepted after the grace period](reports-after-the-grace-period.md)
 - [A hung deletion blocked the release of the reserve file](reserve-behind-a-deletion.md)
 - [A leader with a slow fsync resigned late](resignation-after-a-quorum-check.md)
+- [A power cut during a close made the majority wait for a dead node](restart-during-close-waited.md)
 - [A node deleted restored result files](restored-result-files.md)
 - [Results that exceeded the reserve file blocked the close](result-space.md)
 - [Invalid shares in one metric delayed another's value](retries-by-metric.md)
@@ -432,6 +433,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 ### Recovery
 
 - [Restored result files emptied a metric's archive file](archived-metric-lost-in-a-recovery.md)
+- [A command's answer did not match what the report log had](command-before-its-snapshot.md)
 - [`recover --lost-node` kept the lost nodes' configurations](configuration-of-a-lost-node.md)
 - [A truncated backup replaced intact results for good](damaged-restored-result.md)
 - [A recovery dropped an epoch that its survivor had never seen](epoch-unknown-to-the-survivor.md)
