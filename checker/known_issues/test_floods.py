@@ -3,6 +3,7 @@
 import shutil
 import time
 from functools import partial
+from itertools import cycle
 from pathlib import Path
 
 from asterism_check.client.delivery import encrypt_upload, verify_named_configurations
@@ -60,6 +61,8 @@ def check_other_metrics(deployment: Deployment, epoch: int, *metrics: Metric) ->
 
 def test_known_issue_drain_of_a_day_admits_the_flood_of_a_week(create_deployment: DeploymentFactory) -> None:
     """The default schedule stands for the week, and one of 60 s for the day."""
+    # The first day would end while 80 MiB are sealed.
+    batches = [seal_singletons(FLOODED_METRIC, 0, 128) for _ in range(320)]
     deployment = create_deployment(
         "--relays=3 --epoch-length=1h --grace-period=5s --schedule=daily=60s", [FLOODED_METRIC]
     )
@@ -70,21 +73,20 @@ def test_known_issue_drain_of_a_day_admits_the_flood_of_a_week(create_deployment
         relay.start_process()
     cluster.wait_for_relays()
 
-    def upload_flood(relay: Server) -> bool:
-        """Uploads 256 KiB under the epoch of the shortest schedule, as a client does."""
+    def upload_batch(relay: Server, reports: list[bytes]) -> bool:
+        """Uploads under the epoch of the shortest schedule, as a client does."""
         url, key = relay.get_url("relay"), bytes.fromhex(cluster.endpoints.verification_key)
         response = cluster.endpoints.send_request(f"{url}/v1/configuration?version=3")
         if response.status != 200:
             return False
         [configuration] = verify_named_configurations(response.body, key)
-        upload = encrypt_upload(configuration, seal_singletons(FLOODED_METRIC, 0, 128))
+        upload = encrypt_upload(configuration, reports)
         response = cluster.endpoints.send_request(f"{url}/v1/uploads", upload.encode_body())
         return response.body == upload.compute_receipt()
 
     first_day = day.get_current_epoch()
-    for _ in range(107):
-        for relay in cluster.relays.values():
-            wait_until(partial(upload_flood, relay), "the relay confirms an upload")
+    for relay, reports in zip(cycle(cluster.relays.values()), batches):
+        wait_until(partial(upload_batch, relay, reports), "the relay confirms an upload")
     assert day.get_current_epoch() == first_day, "the flood has taken longer than a day"
     assert probe_metrics(deployment, 0, METRIC), "the other metric is refused before the day's drain"
     # The check ends before the next drain, during which the collectors take reports again.
