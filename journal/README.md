@@ -181,6 +181,7 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 - [Performance](performance-0.2.md) and [large runs](sizing-0.2.md) of releases 0.1 and 0.2
 - [A property test for combinations of query features](figure-combinations.md)
 - [The simulation excuses no fault of the relays](relay-simulation-excuses.md)
+- [Open bugs as expected failures](known-issues-as-tests.md)
 
 ## Fixed bugs
 
