@@ -61,6 +61,9 @@ pub(crate) struct FactLogger {
     /// The last snapshot that this leader has created of a committed state. The next planned
     /// change confirms it, because every version of the metadata is sent to all nodes.
     own_sequence: u64,
+    /// The first snapshot of this leader, or 0. It is written and confirmed even without a new fact,
+    /// so that a node whose store is a former copy of the log notices that after the log's move.
+    first_sequence: u64,
     /// Why this history must neither merge nor write.
     halt: Option<Halt>,
     /// True from a load that lacks a merged snapshot until the proposal that records it.
@@ -403,8 +406,8 @@ impl FactLogger {
         if metadata.facts.is_suspended && self.logged.is_some() {
             return Some(FactChange::SetSuspended(false));
         }
-        // From then on, an empty store is an error.
-        if !metadata.expects_snapshot()
+        // From then on, a store without this snapshot is an error.
+        if (!metadata.expects_snapshot() || metadata.facts.sequence < self.first_sequence)
             && let Some(change) = self.plan_confirmation(metadata)
         {
             return Some(change);
@@ -528,7 +531,7 @@ impl FactLogger {
                 && (context.now_ms() < self.next_lengths_ms
                     || !metadata.has_longer_streams(&own.metadata))
         });
-        if is_current && changes.is_empty() {
+        if is_current && changes.is_empty() && self.first_sequence > 0 {
             return None;
         }
         let mut next = match metadata.apply_changes(list_changes()) {
@@ -579,12 +582,12 @@ impl FactLogger {
                     self.logged = None;
                     return Err(EMPTY_STORE_ERROR.into());
                 }
-                let first_sequence = (std::mem::replace(&mut self.loaded_sequence, sequence))
+                let checked_sequence = (std::mem::replace(&mut self.loaded_sequence, sequence))
                     .max((sequence + 1).saturating_sub(RETAINED_SNAPSHOT_COUNT / 2))
                     .max(1);
                 // A snapshot that this leader has written since a loss must not hide that loss.
                 let is_known = self.logged.as_ref().map(|known| known.sequence) == Some(sequence);
-                let mut sequences = first_sequence..sequence;
+                let mut sequences = checked_sequence..sequence;
                 if is_known && sequences.any(|other| !loader.listed_sequences.contains(&other)) {
                     (self.has_store_loss, loader.facts.snapshot) = (true, None);
                     self.logged_results.clear();
@@ -610,6 +613,9 @@ impl FactLogger {
             }
             Operation::CreateSnapshot(snapshot, mut changes, caller) => {
                 let sequence = snapshot.sequence;
+                if self.first_sequence == 0 {
+                    self.first_sequence = sequence;
+                }
                 if changes.is_empty() {
                     self.own_sequence = sequence;
                 } else {

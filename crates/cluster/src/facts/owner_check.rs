@@ -1,13 +1,15 @@
-//! Keeps a node whose `[report_log]` names another cluster's log, or an empty store, from using it.
+//! Keeps a node whose `[report_log]` names the wrong store from using it. That may have another
+//! cluster's log, nothing, or a former copy of this cluster's log.
 //!
 //! Its objects would be missing from the right log and unreadable in the other, and a replay would
 //! find none of its own. So `store_calls` holds the requests until the last snapshot has shown that
-//! this cluster is the owner. Otherwise the node refuses reports too.
+//! this cluster is the owner, and while the store lacks a snapshot that the metadata names.
+//! Otherwise the node refuses reports too.
 
 use asterism_report_log::{StoreRequest, StoreResponse};
 
 use super::FactLoader;
-use super::objects::SNAPSHOTS_PREFIX;
+use super::objects::{SNAPSHOTS_PREFIX, format_snapshot_key};
 use crate::store_calls::StoreFailure;
 
 /// The interval between the checks until one passes.
@@ -24,8 +26,10 @@ pub(crate) struct OwnerCheck {
     is_foreign: bool,
     /// Whether the store had no snapshot at its last answer.
     is_empty: Option<bool>,
-    /// See [`crate::metadata::Metadata::expects_snapshot`].
-    expects_snapshot: bool,
+    /// See [`crate::metadata::Metadata::get_expected_sequence`].
+    expected_sequence: u64,
+    /// Its value at the start of the last check or listing.
+    checked_sequence: u64,
     /// Present while the request of a check runs.
     loader: Option<FactLoader>,
     is_listing: bool,
@@ -48,12 +52,13 @@ impl OwnerCheck {
         self.is_empty
     }
 
-    /// Call it in each tick. A check of an empty store no longer counts once a snapshot is expected.
-    pub fn expect_snapshot(&mut self, expects_snapshot: bool) {
-        if expects_snapshot && self.has_passed && self.is_empty == Some(true) {
+    /// Call it in each tick.
+    pub fn set_expected_sequence(&mut self, sequence: u64) {
+        self.expected_sequence = sequence;
+        // A check of an empty store no longer counts once a snapshot is expected.
+        if sequence > 0 && self.has_passed && self.is_empty == Some(true) {
             (self.has_passed, self.next_check_ms) = (false, 0);
         }
-        self.expects_snapshot = expects_snapshot;
     }
 
     pub fn get_failure(&self) -> Option<&StoreFailure> {
@@ -62,22 +67,26 @@ impl OwnerCheck {
 
     /// Returns the request that starts a check, if one is due.
     pub fn poll_request(&mut self, now_ms: u64) -> Option<StoreRequest> {
-        let is_needed = !self.has_passed || self.expects_snapshot;
-        (is_needed && self.loader.is_none() && !self.is_listing && now_ms >= self.next_check_ms)
-            .then(|| {
-                if self.has_passed {
-                    self.is_listing = true;
-                    return StoreRequest::List {
-                        prefix: SNAPSHOTS_PREFIX.into(),
-                        start_after: None,
-                        max_count: 1,
-                    };
-                }
-                // A damaged snapshot names no owner.
-                let (loader, request) = FactLoader::start(Default::default(), u64::MAX, None);
-                self.loader = Some(loader);
-                request
-            })
+        let is_due = match self.has_passed {
+            true if self.expected_sequence == 0 => false,
+            true if self.expected_sequence > self.checked_sequence => true,
+            _ => now_ms >= self.next_check_ms,
+        };
+        (is_due && self.loader.is_none() && !self.is_listing).then(|| {
+            self.checked_sequence = self.expected_sequence;
+            if self.has_passed {
+                self.is_listing = true;
+                return StoreRequest::List {
+                    prefix: SNAPSHOTS_PREFIX.into(),
+                    start_after: Some(format_snapshot_key(self.checked_sequence - 1)),
+                    max_count: 1,
+                };
+            }
+            // A damaged snapshot names no owner.
+            let (loader, request) = FactLoader::start(Default::default(), u64::MAX, None);
+            self.loader = Some(loader);
+            request
+        })
     }
 
     /// Returns the next request of the check, if it has one.
@@ -88,7 +97,7 @@ impl OwnerCheck {
         is_foreign: impl FnOnce(&super::objects::Snapshot) -> bool,
     ) -> Option<StoreRequest> {
         if std::mem::take(&mut self.is_listing) {
-            self.is_empty = Some(response == StoreResponse::Entries(Vec::new()));
+            self.has_passed &= response != StoreResponse::Entries(Vec::new());
             self.next_check_ms = now_ms + u64::from(self.has_passed) * LISTING_INTERVAL_MS;
             return None;
         }
@@ -103,9 +112,15 @@ impl OwnerCheck {
                 self.is_empty = Some(loader.facts.sequence == 0);
                 if self.is_foreign {
                     Some("the report log belongs to another cluster".into())
+                } else if loader.facts.sequence >= self.checked_sequence {
+                    None
+                } else if loader.facts.sequence == 0 {
+                    Some(EMPTY_STORE_ERROR.into())
                 } else {
-                    (self.expects_snapshot && loader.facts.sequence == 0)
-                        .then(|| EMPTY_STORE_ERROR.into())
+                    Some(format!(
+                        "the store lacks {}, so it is a former copy of the report log",
+                        format_snapshot_key(self.checked_sequence)
+                    ))
                 }
             }
             Err(error) => Some(error),

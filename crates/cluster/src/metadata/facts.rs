@@ -110,6 +110,11 @@ impl Metadata {
         self.facts.sequence > self.facts.replaced_sequence
     }
 
+    /// Returns the number of a snapshot that the store has had, or 0.
+    pub fn get_expected_sequence(&self) -> u64 {
+        self.facts.sequence * u64::from(self.expects_snapshot())
+    }
+
     /// Returns whether the writers of all earlier generations are fenced.
     pub fn is_generation_logged(&self) -> bool {
         self.facts.generation >= self.generation

@@ -24,7 +24,7 @@ impl Node {
         let context = &mut self.context;
         let metadata = self.sync.metadata().or(self.state.metadata_copy.metadata());
         (context.store_calls.owner_check)
-            .expect_snapshot(metadata.is_some_and(|metadata| metadata.expects_snapshot()));
+            .set_expected_sequence(metadata.map_or(0, |metadata| metadata.get_expected_sequence()));
         // The check of the owner needs the ID of the cluster.
         if context.has_report_log
             && metadata.is_some()

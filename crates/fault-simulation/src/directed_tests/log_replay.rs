@@ -355,6 +355,22 @@ fn reads_after_a_restart_wait_eight_minutes_in_all_for_the_store() {
     }
 }
 
+/// The store has the rebuild's marker, and the leader's write of it gets no response.
+#[test]
+fn reports_and_the_rebuild_resume_after_an_outage_that_hides_the_write_of_a_marker() {
+    let mut simulation = start_loaded_cluster(0, 3);
+    // The collectors find the marker before the metadata has its generation.
+    let marker_key = asterism_report_log::format_generation_key(1);
+    (simulation.store.memory.objects).insert(marker_key, Default::default());
+    simulation.run_for(1000);
+    simulation.lose_shard_majorities();
+    simulation.store.outage = Some(StoreOutage::ResponsesLost);
+    simulation.run_for(30_000);
+    simulation.store.outage = None;
+    super::rollbacks::wait_for_acknowledgement(&mut simulation, 20_000);
+    simulation.finish_exact_run();
+}
+
 #[test]
 fn close_waits_for_the_store() {
     let mut simulation = start_loaded_cluster(0, 3);

@@ -200,6 +200,19 @@ fn outage_refuses_reports_and_raises_a_critical_cause_until_the_store_returns() 
 }
 
 #[test]
+fn outage_of_forty_epochs_reserves_few_keys_and_ends_in_a_working_cluster() {
+    let mut simulation = start_simulation(create_scenario(3, 1));
+    simulation.run_for(5000);
+    simulation.store.outage = Some(StoreOutage::Refused);
+    simulation.run_for(120_000);
+    simulation.store.outage = None;
+    super::rollbacks::wait_for_acknowledgement(&mut simulation, 5000);
+    let epochs = simulation.fetch_status().unwrap().epochs;
+    assert!(epochs.len() < 12, "{} epochs exist", epochs.len());
+    super::rollbacks::finish_without_loss(simulation);
+}
+
+#[test]
 fn write_that_hangs_delays_no_later_report() {
     let mut simulation = start_idle_cluster(600);
     assert_eq!(
@@ -367,6 +380,29 @@ fn node_with_an_empty_store_writes_nothing_there_and_opens_no_gap() {
     );
     assert!(simulation.store.foreign_memory.objects.is_empty());
     assert!(!(simulation.list_log_causes()).contains(&"report_log_gap".to_owned()));
+}
+
+/// The operator has copied the log to another store, and the new configuration has missed one node.
+#[test]
+fn node_whose_store_is_a_former_copy_of_the_log_acknowledges_nothing() {
+    let mut simulation = start_idle_cluster(600);
+    assert_eq!(
+        simulation.submit_report(COLLECTOR_NODE),
+        IntakeOutcome::Accepted
+    );
+    simulation.run_for(3000);
+    simulation.store.foreign_memory.objects = simulation.store.memory.objects.clone();
+    simulation.store.misconfigured_nodes.insert(COLLECTOR_NODE);
+    simulation.restart_nodes();
+    for _ in 0..3 {
+        assert_ne!(
+            simulation.submit_report(COLLECTOR_NODE),
+            IntakeOutcome::Accepted
+        );
+    }
+    let cause = simulation.wait_for_cause(CauseCode::ReportLogUnreachable, TIMEOUT_MS);
+    assert!(cause.message.contains("former copy"), "{}", cause.message);
+    assert_eq!(simulation.submit_report(NodeId(1)), IntakeOutcome::Accepted);
 }
 
 /// The readers assert that no count falls.
