@@ -1,5 +1,7 @@
 # Gaps that old copies forget
 
+This design is replaced: [a collector now acknowledges only what the log has](acknowledge-only-what-is-logged.md).
+
 ## Problem
 
 During an outage of the store, the nodes acknowledge reports that only they have, and record that gap in the metadata. If all of them then returned from old copies, the counts fell and the epoch closed without a mark.

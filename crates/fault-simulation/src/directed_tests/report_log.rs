@@ -199,9 +199,10 @@ fn outage_refuses_reports_and_raises_a_critical_cause_until_the_store_returns() 
     });
 }
 
+/// An epoch that waits for its key cannot be read, so this test has no readers.
 #[test]
 fn outage_of_forty_epochs_reserves_few_keys_and_ends_in_a_working_cluster() {
-    let mut simulation = start_simulation(create_scenario(3, 1));
+    let mut simulation = super::rollbacks::start_without_readers(create_scenario(3, 1));
     simulation.run_for(5000);
     simulation.store.outage = Some(StoreOutage::Refused);
     simulation.run_for(120_000);
