@@ -36,6 +36,7 @@ Independent, model-run tests and a model-run reading of the history found these 
 - The intakes of an epoch wait in one queue. An idle stream takes them unless a write of less than 0.4 s is running. So one request that hangs delays only its own callers. At most 8 writes run, which bounds the memory of an outage.
 - An intake stays with its object when its caller times out, and is committed once the object is logged. With a store that is slower than the timeout, values would otherwise appear only at the close.
 - After a failed request, objects are 750 ms apart for 3 s. The first version lacked that. A store that throttled at 100 requests per second made the writes slow, the writers answered with more streams, and a rebuild did not end within its 70 s.
+- A store that needs 1 s per request refused every direct report of an independent, model-run test, and `status` stayed healthy, because no request failed. Callers that time out for 10 s now raise `report_log_failing`.
 - The end of an epoch's grace period needed no change. The close waits for the relays without a timeout, so their backlog drains first.
 
 The keys, the metrics and the identity of the store have [an entry of their own](logged-keys-and-stores.md).
@@ -45,7 +46,8 @@ The keys, the metrics and the identity of the store have [an entry of their own]
 - A node still uploads the files in `data/backlog/`. The deletion of an epoch with a gap waits for every member, because a node without storage may have such files.
 - Stored gaps decode and keep their meaning. A store that loses its content still opens a permanent one.
 - The entries of 0.4.0 must apply as they did there, so `metadata/gap_check.rs` keeps its state machine until the cluster has version 6. A new leader ends a pending check at once.
-  The randomness replicas no longer witness a gap of 0.4.0. If all nodes return from copies from before such a gap, and the store has not been up since it opened, the loss is not marked.
+  The randomness replicas no longer witness a gap of 0.4.0. If all nodes return from copies from before such a gap, and the store has not been up since it opened, the loss is not marked. The same holds for the loss of all disks, which an independent, model-run test showed: 60 of 100.
+  So the upgrade requires a working store.
 - The relays' `outage_ids` stay. They describe an outage of a neighboring relay, not of the store.
 
 On real processes, three nodes of 0.4.0 acknowledged 60 logged reports and 40 in a gap, and were upgraded one at a time while the store was still down. They refused new reports, and uploaded both backlog files when it returned.

@@ -36,10 +36,15 @@ A node with the former copy can still acknowledge until the first leader has con
 A leader noticed a rollback of the store only if the highest snapshot was lower than its own. If it wrote the next snapshot within the 5 s between two listings, the loss stayed hidden, and the log counted as complete.
 It now checks that every snapshot since its last listing is still there.
 
+## A bug that the fix caused
+
+An independent, model-run test emptied the store of running nodes. The writer missed the key, as it should. But the leader then wrote the key again before its next listing, and the writer acknowledged reports into the empty store after 1 s.
+A new metric did the same with a snapshot. The leader now lists the snapshots directly before it writes a key or a snapshot, which adds one round trip to each.
+
 ## Tests
 
 In `directed_tests/report_log.rs`: `node_whose_store_lacks_the_key_acknowledges_nothing`, `node_with_an_empty_store_writes_nothing_there_and_opens_no_gap`, `node_whose_store_is_a_former_copy_of_the_log_acknowledges_nothing`,
-`lost_store_is_replaced_by_a_recovery_and_marks_nothing`, `key_that_the_store_has_lost_is_logged_again`, `snapshot_that_follows_a_rollback_of_the_store_does_not_hide_it`, `leader_without_a_log_registers_no_metric` and
+`lost_store_is_replaced_by_a_recovery_and_marks_nothing`, `key_that_the_store_has_lost_is_logged_again`, `snapshot_that_follows_a_rollback_of_the_store_does_not_hide_it`, `running_leader_writes_no_key_or_snapshot_to_a_store_that_has_become_empty`, `leader_without_a_log_registers_no_metric` and
 `object_that_the_final_replay_cannot_open_marks_the_epoch`. In `logged_facts.rs`: `relays_confirm_no_upload_under_a_key_that_only_the_lost_nodes_had`.
 
 ## Cost

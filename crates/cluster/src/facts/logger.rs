@@ -55,6 +55,9 @@ pub(crate) struct FactLogger {
     /// `None` until the first load.
     logged: Option<LoggedFacts>,
     next_load_ms: u64,
+    /// True while nothing but keys has followed the last load. Only then is a key or a snapshot written,
+    /// because either would make a store that has just become empty look like this cluster's.
+    is_load_fresh: bool,
     /// The last snapshot at the last load, or 0.
     loaded_sequence: u64,
     next_lengths_ms: u64,
@@ -447,18 +450,25 @@ impl FactLogger {
 
     fn start_operation(&mut self, context: &mut Context, metadata: &Metadata) {
         let is_load_due = context.now_ms() >= self.next_load_ms || self.lane.get_error().is_some();
-        let step = if is_load_due {
+        let mut step = None;
+        if !is_load_due && self.halt.is_none() {
+            step = (self.plan_key(context, metadata))
+                .or_else(|| self.plan_snapshot(context, metadata));
+        }
+        if is_load_due || step.is_some() && !self.is_load_fresh {
+            if let Some((Operation::CreateSnapshot(_, mut changes, Some(caller)), _)) = step
+                && let Some(Change::Admin(command)) = changes.pop()
+            {
+                self.commands.push_front((caller, command));
+            }
             let known = self.logged.clone().unwrap_or_default();
             let (loader, request) =
                 FactLoader::start(known, self.get_merged_sequence(metadata), None);
-            Some((Operation::Load(loader), request))
-        } else if self.halt.is_none() {
-            (self.plan_key(context, metadata))
-                .or_else(|| self.plan_snapshot(context, metadata))
-                .or_else(|| plan_marker(metadata))
-        } else {
-            None
-        };
+            step = Some((Operation::Load(loader), request));
+        } else if step.is_none() && self.halt.is_none() {
+            step = plan_marker(metadata);
+        }
+        self.is_load_fresh &= matches!(step, Some((Operation::CreateKey(_), _)));
         if let Some((operation, request)) = step {
             let id = self.lane.start_operation(context);
             self.operation = Some(operation);
@@ -602,6 +612,7 @@ impl FactLogger {
                 }
                 self.logged = Some(loader.facts);
                 self.next_load_ms = context.now_ms() + LOAD_INTERVAL_MS;
+                self.is_load_fresh = true;
             }
             Operation::CreateKey(key) => _ = self.new_keys.insert(key),
             Operation::CreateSnapshot(_, _, caller) if response == StoreResponse::AlreadyExists => {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use asterism_cluster_api::REQUEST_TIMEOUT;
 use asterism_protocol::Epoch;
 use asterism_report_log::{ObjectId, StoreRequest, StreamId, format_stream_prefix};
 use bytes::Bytes;
@@ -10,6 +11,9 @@ use super::fence::Marker;
 use crate::context::Context;
 use crate::metadata::Metadata;
 use crate::store_calls::StoreContinuation;
+
+/// Writes must be too slow for this long to raise a cause, which ends this long after the last one.
+const SLOW_STORE_DELAY_MS: u64 = 10_000;
 
 /// The continuation of a request. A write has the size of its object.
 #[derive(Clone, Copy)]
@@ -38,6 +42,8 @@ pub(super) struct StoreClient {
     /// The running writes and cleanups of each stream that this process has written to. A write
     /// that ends after the leader has deleted the log leaves an object, so the writer deletes again.
     running_counts: BTreeMap<(Epoch, StreamId), usize>,
+    /// When the first and the last write ended that have outlasted a caller since the last fast one.
+    slow_writes_ms: Option<(u64, u64)>,
     pub written_bytes: u64,
 }
 
@@ -90,6 +96,23 @@ impl StoreClient {
             context.store_calls.cancel_calls(is_obsolete);
             (self.running_counts).retain(|&(epoch, _), _| !metadata.is_log_deleted(epoch));
         }
+    }
+
+    /// Takes the duration of a write with its check, and whether a caller has timed out meanwhile.
+    pub fn record_duration(&mut self, duration_ms: u64, has_timeout: bool, now_ms: u64) {
+        if duration_ms < REQUEST_TIMEOUT.as_millis() as u64 / 2 {
+            self.slow_writes_ms = None;
+        } else if has_timeout {
+            let recent = (self.slow_writes_ms).filter(|own| now_ms < own.1 + SLOW_STORE_DELAY_MS);
+            self.slow_writes_ms = Some((recent.map_or(now_ms, |own| own.0), now_ms));
+        }
+    }
+
+    /// Returns whether the store answers, but too late for the callers.
+    pub fn is_too_slow(&self, now_ms: u64) -> bool {
+        self.slow_writes_ms.is_some_and(|(first_ms, last_ms)| {
+            last_ms >= first_ms + SLOW_STORE_DELAY_MS && now_ms < last_ms + SLOW_STORE_DELAY_MS
+        })
     }
 
     pub fn record_response(&mut self, call: LogCall) {

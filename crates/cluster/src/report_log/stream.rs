@@ -152,7 +152,7 @@ impl Stream {
         }
     }
 
-    /// Takes each step of the running write that is possible now.
+    /// Takes the next step of the running write, if one is possible now.
     pub fn advance_write(&mut self, scope: &mut StreamScope, fence: &Fence, key: &KeyObject) {
         let Some(write) = &mut self.write else { return };
         let (id, generation) = (write.object.header.id, scope.metadata.logged_generation());
@@ -181,6 +181,9 @@ impl Stream {
                 let intakes = std::mem::take(&mut write.intakes);
                 let object = (id.sequence, write.intake_count);
                 let now_ms = scope.context.now_ms();
+                let duration_ms = (scope.context.tick_count - write.start_tick) * TICK_INTERVAL_MS;
+                let has_timeout = !intakes.iter().all(PendingIntake::has_caller);
+                (scope.store).record_duration(duration_ms, has_timeout, now_ms);
                 (scope.released).push_object(intakes, object, &self.summary, now_ms);
                 (self.write, self.logged_count) = (None, id.sequence + 1);
             }

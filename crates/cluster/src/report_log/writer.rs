@@ -263,6 +263,10 @@ impl LogWriter {
         } else if !keyless_epochs.is_empty() {
             let message = "A node refuses reports, because its store lacks the key of their epoch";
             Cause::new(CauseCode::ReportLogFailing, message).with_epochs(keyless_epochs)
+        } else if self.store.is_too_slow(context.now_ms()) {
+            let message = "A node refuses reports, because their requests time out before the \
+                           store has answered a write and a read";
+            Cause::new(CauseCode::ReportLogFailing, message)
         } else {
             return None;
         })

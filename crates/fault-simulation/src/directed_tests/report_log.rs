@@ -442,12 +442,54 @@ fn key_that_the_store_has_lost_is_logged_again() {
     assert!(keys.any(|key| key.starts_with("epochs/0/keys/")));
 }
 
-/// The new metric makes the leader write a snapshot before it looks at the store again.
+/// A key or a snapshot in that store would make it pass for the cluster's own.
+#[test]
+fn running_leader_writes_no_key_or_snapshot_to_a_store_that_has_become_empty() {
+    for is_metric_first in [false, true] {
+        let mut simulation = start_idle_cluster(600);
+        assert_eq!(simulation.submit_report(NodeId(1)), IntakeOutcome::Accepted);
+        simulation.run_for(3000);
+        let objects = std::mem::take(&mut simulation.store.memory.objects);
+        if is_metric_first {
+            assert_ne!(simulation.register_metric("later"), Some(Ok(())));
+        }
+        for _ in 0..5 {
+            assert_ne!(simulation.submit_report(NodeId(1)), IntakeOutcome::Accepted);
+        }
+        let mut keys = simulation.store.memory.objects.keys();
+        assert_eq!(
+            keys.find(|key| key.contains("facts/") || key.contains("keys/")),
+            None
+        );
+        simulation.store.memory.objects = objects;
+        simulation.wait_for_log_causes(&[]);
+        assert_eq!(simulation.submit_report(NodeId(1)), IntakeOutcome::Accepted);
+    }
+}
+
+#[test]
+fn store_that_is_slower_than_the_timeout_raises_a_cause_until_it_is_fast_again() {
+    let mut simulation = start_idle_cluster(600);
+    for _ in 0..10 {
+        simulation.store.next_object_delay_ms = Some(1800);
+        assert_eq!(simulation.submit_report(COLLECTOR_NODE), UNKNOWN_OUTCOME);
+    }
+    let cause = simulation.wait_for_cause(CauseCode::ReportLogFailing, 3000);
+    assert_eq!(cause.nodes, [COLLECTOR_NODE]);
+    assert_eq!(
+        simulation.submit_report(COLLECTOR_NODE),
+        IntakeOutcome::Accepted
+    );
+    simulation.wait_for_log_causes(&[]);
+}
+
+/// The new metric makes the leader write a snapshot before its periodic listing.
 #[test]
 fn snapshot_that_follows_a_rollback_of_the_store_does_not_hide_it() {
     let mut simulation = start_idle_cluster(600);
     simulation.run_for(3000);
-    simulation.store.memory.objects.clear();
+    (simulation.store.memory.objects)
+        .retain(|key, _| !key.starts_with("facts/") || key.ends_with("001"));
     assert_eq!(simulation.register_metric("later"), Some(Ok(())));
     simulation.wait_for_log_causes(&["report_log_gap"]);
     assert_eq!(
