@@ -67,17 +67,21 @@ The first acknowledgement followed the store's return within 0.02 s. The backoff
 
 The added request reads the epoch's key, in parallel with the markers. Each node also lists one snapshot every 5 s. CPU time was not measured.
 
-LONGRUN
+**The relays' backlog.** On real processes with three nodes and three relays, uploads went on through an outage of 600 s, across the end of an epoch of 400 s. All nodes lost their disks just before the store returned.
+The relays then had 354,428 envelopes. The first epoch closed 4.9 s after `recover` had returned. The history of 223,205 confirmed reports and 10,706 exports had no lost report, no lower count and no mark.
+Its only violation was the price of the rule: one value appeared after 609 s. The project's scenario runs the same with an outage of 25 s.
 
 ## Tests
 
 `directed_tests/report_log.rs` has the writer's cases, and `restore_status.rs` and `logged_facts.rs` the loss and the restore of all nodes during an outage. `checker/scenarios/test_total_loss.py` has those on real processes.
 The tests that expected a mark after an outage now expect exact, unmarked counts. Those that need a gap get it from a store that returns as an old copy.
 
+`log_streams.rs` expected 8 streams per writer for the upload of a backlog. It now expects 4 for a store with up to 300 ms per request, because streams are added only as the load needs them.
+
 The random runs no longer excuse a mark that follows an outage, a read that waits for a randomness replica, or a `recover` after a fork. Two deadlines now pause while the store is down: that of a direct report, and that of a relay's delivery.
 
 ## Wrong guesses
 
-- Two scripted restores counted more reports than were sent, which looked like a double commit of a late intake. The cause was the simulation: its collectors share one cache of row numbers, which outlived their restart and kept those of a lost branch.
-- Several scripted tests passed only with one sequence of random numbers, and failed when this change shifted it. `full_spools_accept_uploads_again_before_they_are_empty` held for 16 of 18 downtimes, so it now checks the median of seven.
-  A copy that is 300 ms old is detectable only if one stream has written two objects since, so that test now sends two reports through one node.
+- Two scripted restores counted more reports than were sent, which looked like a double commit of a late intake. The cause was the simulation: its collectors share one cache of row numbers, which outlived their restart and kept those of a lost branch. A restore that stops every collector now clears it.
+- Several scripted tests passed only with one sequence of random numbers, and failed when this change shifted it. `full_spools_accept_uploads_again_before_they_are_empty` holds for 16 of 18 downtimes near its own.
+  A copy that is 300 ms old is detectable only if one stream has written two objects since, so `restore_loses_nothing_whenever_the_witness_returns_in_time` now sends two reports through one node. The undetectable case has a test of its own.

@@ -36,10 +36,14 @@ A node with the former copy can still acknowledge until the first leader has con
 A leader noticed a rollback of the store only if the highest snapshot was lower than its own. If it wrote the next snapshot within the 5 s between two listings, the loss stayed hidden, and the log counted as complete.
 It now checks that every snapshot since its last listing is still there.
 
-## A bug that the fix caused
+## Bugs that the fixes caused
 
 An independent, model-run test emptied the store of running nodes. The writer missed the key, as it should. But the leader then wrote the key again before its next listing, and the writer acknowledged reports into the empty store after 1 s.
 A new metric did the same with a snapshot. The leader now lists the snapshots directly before it writes a key or a snapshot, which adds one round trip to each.
+
+The same tester erased two replicas of a shard while the store was empty and not yet accepted. The log had no gap yet, so the automatic rebuild deleted the survivors and replayed nothing: 0 of 70 clients, marked.
+That rebuild now starts only while the leader's requests succeed and find this cluster's log (`lost_store_starts_no_rebuild_that_would_delete_the_last_replica`).
+`recover` also called the stores different if a new node had yet to read its own. It now waits for that node.
 
 ## Tests
 

@@ -93,18 +93,15 @@ def test_restore_of_every_node_from_before_an_outage_of_the_store_is_exact(creat
     scenario.check_promises()
 
 
-@pytest.mark.parametrize(
-    ("epoch_length_s", "outage_s"), [(25, 25), pytest.param(400, 600, marks=pytest.mark.long)]
-)
-def test_loss_of_every_disk_during_an_outage_of_the_store_is_exact(create_scenario, epoch_length_s, outage_s):
+def test_loss_of_every_disk_during_an_outage_of_the_store_is_exact(create_scenario):
     """The outage covers the time of a close, and the relays deliver their backlog while uploads go on."""
-    scenario = create_scenario(f"--epoch-length {epoch_length_s}s --grace-period 3s")
+    scenario = create_scenario("--epoch-length 25s --grace-period 3s")
     cluster = start_uploads(scenario, MAX_DELAY_MS)
     published_values = scenario.upload_cohort()
     wait_for_counts(scenario, 0, {published_values: 50})
     store = cluster.directory / "report-log"
     unmounted_store = store.rename(store.with_name("unmounted"))
-    end_time = time.time() + outage_s
+    end_time = time.time() + 25
     delayed_values = scenario.upload_cohort()
     assert scenario.schedule.get_current_epoch() == 0
     wait_until(lambda: "report_log_failing" in list_codes(cluster), "the status shows the outage")

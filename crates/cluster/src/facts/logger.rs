@@ -266,6 +266,13 @@ impl FactLogger {
         Some(&snapshot.metadata)
     }
 
+    /// Returns whether this node leads, and the store has had this history's log at the last look.
+    pub fn is_log_proven(&self) -> bool {
+        self.get_logged_metadata().is_some()
+            && self.lane.get_error().is_none()
+            && !self.has_store_loss
+    }
+
     pub fn find_cause(&self) -> Option<Cause> {
         Some(match &self.halt {
             Some(Halt::ForeignLog) => Cause::new(

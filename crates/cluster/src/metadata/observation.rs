@@ -108,6 +108,8 @@ pub(crate) struct Observations<'a> {
     pub versions: BTreeMap<NodeId, FormatVersion>,
     /// The last snapshot in the report log, if the observer leads and has read it.
     pub logged_metadata: Option<&'a Metadata>,
+    /// True unless the observer leads, and its last operation on the report log has succeeded.
+    pub is_log_unproven: bool,
 }
 
 /// The latest times that a majority of the metadata group has reached.

@@ -402,7 +402,8 @@ impl Metadata {
 }
 
 /// Rebuilds each epoch whose log is complete, if one of its shards can never elect a leader again.
-/// With a gap, the remaining replica may have more than the log, so the operator decides.
+/// With a gap, the remaining replica may have more than the log, so the operator decides. A store
+/// that is down or empty may be lost, so the rebuild, which deletes that replica, waits for it.
 pub(super) fn plan_lost_majorities(
     metadata: &Metadata,
     observations: &Observations,
@@ -424,6 +425,7 @@ pub(super) fn plan_lost_majorities(
         };
         record.is_rebuildable()
             && record.is_fully_logged()
+            && !observations.is_log_unproven
             && !record.is_restart_due()
             && record.iterate_shards().any(has_lost_majority)
     });

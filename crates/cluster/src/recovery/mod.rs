@@ -91,7 +91,7 @@ pub(crate) struct NodeSurvey {
     /// The epochs whose replay waits for an unreadable object. Only the metadata leader has any.
     #[serde(default, with = "asterism_storage::since_v6")]
     pub unreadable_epochs: BTreeSet<Epoch>,
-    /// Whether the node's store has no snapshot. `None` if the node has not read it.
+    /// Whether the node's store has no snapshot. `None` until the node has read it.
     #[serde(default, with = "asterism_storage::since_v6")]
     pub is_store_empty: Option<bool>,
 }

@@ -185,15 +185,15 @@ impl Surveys {
         };
         let empty_nodes = select_nodes(Some(true));
         // A node's last look at the store may be older than the log's first snapshot.
-        if empty_nodes.is_empty()
-            || !metadata.expects_snapshot()
-            || scope.facts.sequence > 0
-            || scope.has_acted && empty_nodes.len() < self.0.len()
-        {
+        if empty_nodes.is_empty() || !metadata.expects_snapshot() || scope.facts.sequence > 0 {
             return self.plan_shard_step(metadata, scope);
         }
-        if empty_nodes.len() < self.0.len() {
+        if !select_nodes(Some(false)).is_empty() {
             return Err(RecoveryError::StoresDiffer(empty_nodes));
+        }
+        // A node with a new disk reads the store only once it has the metadata.
+        if !select_nodes(None).is_empty() {
+            return Ok(Step::Wait);
         }
         if !metadata.supports_v6() {
             return Err(RecoveryError::UpgradePending);

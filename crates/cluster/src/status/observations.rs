@@ -88,7 +88,8 @@ impl Inspector<'_> {
             awaited_nodes: self.rollback.awaited_nodes().clone(),
             unreadable_epochs: self.replayer.list_unreadable_epochs(),
             version: Some(FormatVersion::CURRENT),
-            is_store_empty: self.context.store_calls.owner_check.is_empty(),
+            is_store_empty: (self.context.store_calls.owner_check.is_empty())
+                .or((!self.context.has_report_log).then_some(false)),
             stored_metadata: (self.state.metadata_copy.metadata())
                 .filter(|_| self.sync.metadata().is_none())
                 .cloned(),
@@ -194,6 +195,7 @@ impl Inspector<'_> {
         let mut observations = Observations {
             time,
             logged_metadata: self.facts.get_logged_metadata(),
+            is_log_unproven: !self.facts.is_log_proven(),
             ..Observations::default()
         };
         let rebuild_delay_ms = self.context.config.rebuild_delay_s.saturating_mul(1000);

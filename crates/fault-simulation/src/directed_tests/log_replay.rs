@@ -273,6 +273,27 @@ fn recovery_keeps_a_survivor_that_has_the_reports_of_a_gap() {
     simulation.wait_for_final_results();
 }
 
+/// The metadata group has five voters, and keeps its majority.
+#[test]
+fn lost_store_starts_no_rebuild_that_would_delete_the_last_replica() {
+    let mut simulation = start_loaded_cluster(0, 5);
+    simulation.stop_faults();
+    simulation.run_for(16_000);
+    simulation.store.memory.objects.clear();
+    let status = simulation.fetch_status().unwrap();
+    for &id in &status.epochs[0].shards[0].replicas[1..] {
+        simulation.inject_empty_disk(id, 100);
+    }
+    simulation.run_for(30_000);
+    simulation.recover_exactly(&[]);
+    simulation.run_for(10_000);
+    assert_eq!(simulation.get_generation(), 0);
+    let (expected_count, _) =
+        (simulation.model).compute_rows(EPOCH, |own| own.acknowledged_ms.is_some());
+    let process = simulation.select_ready_process().unwrap();
+    assert!(simulation.read_results(process, EPOCH).0.accepted >= expected_count);
+}
+
 #[test]
 fn emptied_store_marks_no_epoch_whose_shards_are_intact() {
     let mut simulation = start_loaded_cluster(0, 3);

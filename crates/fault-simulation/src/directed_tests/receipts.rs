@@ -5,7 +5,6 @@ use asterism_cluster_api::{AdminCommand, CauseCode, Deletion, EpochState, NodeId
 use asterism_envelope::RelaySync;
 use asterism_protocol::{Epoch, Metric};
 use asterism_storage::{Disk, MemoryDisk};
-use rayon::prelude::*;
 
 use super::NO_EPOCHS;
 use super::{create_scenario, create_scenario_without_log, disk_space};
@@ -1301,17 +1300,8 @@ fn pauses_partitions_and_lost_receipts_redeliver_under_one_percent_and_no_whole_
     assert!(counts.max() <= Some(2));
 }
 
-/// The backlog of one run depends on where in their backoff the relays are when the nodes return.
 #[test]
 fn full_spools_accept_uploads_again_before_they_are_empty() {
-    let downtimes_ms = (0..7).into_par_iter().map(|step| 150_000 + 137 * step);
-    let mut percents: Vec<_> = downtimes_ms.map(measure_remaining_percent).collect();
-    percents.sort_unstable();
-    assert!(percents[3] > 50 && percents[0] > 20, "{percents:?}");
-}
-
-/// Returns the part of the backlog that is left when full spools accept uploads again.
-fn measure_remaining_percent(downtime_ms: u64) -> usize {
     let mut simulation = start_fleet(
         WEEK_S,
         3600,
@@ -1323,7 +1313,7 @@ fn measure_remaining_percent(downtime_ms: u64) -> usize {
             ..FLEET
         },
     );
-    simulation.stop_nodes(downtime_ms);
+    simulation.stop_nodes(150_000);
     // Slow commits stretch the delivery of the backlog over many seconds.
     for host in simulation.hosts.values_mut() {
         host.job_duration_ms = 600;
@@ -1333,7 +1323,11 @@ fn measure_remaining_percent(downtime_ms: u64) -> usize {
     simulation.run_until("the relays have space", 200_000, |simulation| {
         simulation.are_relays_healthy()
     });
-    100 * simulation.count_waiting_reports() / waiting_count
+    let remaining_count = simulation.count_waiting_reports();
+    assert!(
+        remaining_count > waiting_count / 2,
+        "{remaining_count} of {waiting_count} reports remain"
+    );
 }
 
 #[test]

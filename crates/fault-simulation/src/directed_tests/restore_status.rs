@@ -299,9 +299,10 @@ fn unverified_vote_marks_its_epoch_if_the_store_returns_without_its_reports_afte
     }
     simulation.replace_disk(NODES[1], old_disk, 100);
     simulation.run_for(540_000);
-    assert_ne!(
+    // The confirmed time waits for the next epoch, which this leader creates once it has read the log.
+    assert_eq!(
         simulation.fetch_status().unwrap().epochs[0].state,
-        EpochState::Open
+        EpochState::Grace
     );
     simulation.store.outage = None;
     simulation.roll_back_store();
