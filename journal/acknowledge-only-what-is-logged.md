@@ -4,12 +4,12 @@ This entry replaces the design of [gaps that old copies forget](forgotten-gaps.m
 
 ## Problem
 
-Release 0.4.0 required that an outage of the store stops no acknowledgement. A collector then recorded a *gap*, saved the objects on its own disk, and uploaded them later.
+Release 0.4.0-dev required that an outage of the store stops no acknowledgement. A collector then recorded a *gap*, saved the objects on its own disk, and uploaded them later.
 Reports of a gap were only on the nodes, so everything else had to prove or mark their loss: witnesses at the randomness replicas, a jump of the metadata's version for the relays, and a check after each restart.
 
 Independent, model-run tests and a model-run reading of the history found these failures on real processes:
 
-| Trigger | Effect in 0.4.0 | Now |
+| Trigger | Effect in 0.4.0-dev | Now |
 |---|---|---|
 | The store is down, and the disks are lost | 60 of 100 acknowledged reports count, marked | The 40 are refused |
 | The same, and the randomness replica with the gap loses its disk | 60 of 100, **unmarked** | The 40 are refused |
@@ -45,12 +45,12 @@ The keys, the metrics and the identity of the store have [an entry of their own]
 
 - A node still uploads the files in `data/backlog/`. The deletion of an epoch with a gap waits for every member, because a node without storage may have such files.
 - Stored gaps decode and keep their meaning. A store that loses its content still opens a permanent one.
-- The entries of 0.4.0 must apply as they did there, so `metadata/gap_check.rs` keeps its state machine until the cluster has version 6. A new leader ends a pending check at once.
-  The randomness replicas no longer witness a gap of 0.4.0. If all nodes return from copies from before such a gap, and the store has not been up since it opened, the loss is not marked. The same holds for the loss of all disks, which an independent, model-run test showed: 60 of 100.
+- The entries of 0.4.0-dev must apply as they did there, so `metadata/gap_check.rs` keeps its state machine until the cluster has version 6. A new leader ends a pending check at once.
+  The randomness replicas no longer witness a gap of 0.4.0-dev. If all nodes return from copies from before such a gap, and the store has not been up since it opened, the loss is not marked. The same holds for the loss of all disks, which an independent, model-run test showed: 60 of 100.
   So the upgrade requires a working store.
 - The relays' `outage_ids` stay. They describe an outage of a neighboring relay, not of the store.
 
-On real processes, three nodes of 0.4.0 acknowledged 60 logged reports and 40 in a gap, and were upgraded one at a time while the store was still down. They refused new reports, and uploaded both backlog files when it returned.
+On real processes, three nodes of 0.4.0-dev acknowledged 60 logged reports and 40 in a gap, and were upgraded one at a time while the store was still down. They refused new reports, and uploaded both backlog files when it returned.
 With 40 further reports, the epoch closed with 140 and no mark. In a second run all disks were erased after the upload, and `recover` gave 140, with the mark of the stored gap.
 
 ## Cost

@@ -118,7 +118,7 @@ pub struct ClusterConfig {
     pub expect_relays: bool,
     /// The report log has each epoch's key wrapped to this one. See [`crate::RecoveryKey`].
     pub recovery_public_key: Option<asterism_envelope::EnvelopeKey>,
-    /// Has no effect. `init` of release 0.4.0 wrote it.
+    /// Has no effect. `init` of release 0.4.0-dev wrote it.
     #[serde(skip_serializing)]
     pub report_log_backlog_mib: Option<u64>,
 }

@@ -19,7 +19,7 @@ pub struct CollectorConfig {
     /// PEM file of the CA that signs the replicas' certificates. Default: the system's roots.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub randomness_ca_certificate_path: Option<PathBuf>,
-    /// Has no effect. `init` of release 0.4.0 wrote it.
+    /// Has no effect. `init` of release 0.4.0-dev wrote it.
     #[serde(skip_serializing)]
     pub randomness_gap_token: Option<String>,
     /// Key file of the Oblivious HTTP gateway, equal on all collectors. Default: no gateway.

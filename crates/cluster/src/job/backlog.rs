@@ -1,4 +1,4 @@
-//! The files of the backlog that release 0.4.0 has left. Each has one encrypted object of the report log.
+//! The files of the backlog that release 0.4.0-dev has left. Each has one encrypted object of the report log.
 
 use std::collections::BTreeSet;
 use std::path::Path;

@@ -27,7 +27,7 @@ pub(crate) struct RollbackPing {
     /// The epochs that the sender has served in a history that a recovery has given up.
     #[serde(default, with = "asterism_storage::since_v4")]
     pub abandoned_epochs: BTreeSet<Epoch>,
-    /// Only release 0.4.0 sets or reads it.
+    /// Only release 0.4.0-dev sets or reads it.
     #[serde(default, with = "asterism_storage::since_v5")]
     pub has_gap_quorum: bool,
 }
@@ -56,7 +56,7 @@ pub(crate) struct Evidence {
     /// The latest timelines of the logs in `log_tails`.
     #[serde(default, with = "asterism_storage::since_v5")]
     pub timelines: BTreeMap<RaftGroupId, Timelines>,
-    /// Only release 0.4.0 sets or reads it.
+    /// Only release 0.4.0-dev sets or reads it.
     #[serde(default, with = "asterism_storage::since_v5")]
     pub witnessed_gaps: Option<Vec<crate::metadata::Gap>>,
 }

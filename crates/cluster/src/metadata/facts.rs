@@ -67,7 +67,7 @@ pub(crate) enum FactChange {
     ConfirmGeneration(u32),
     ConfirmCloseMarker(Epoch),
     ConfirmDeletion(Epoch),
-    /// Only release 0.4.0 proposes it.
+    /// Only release 0.4.0-dev proposes it.
     RecordOutage,
     /// The store lacks a snapshot that it had, so it was emptied or restored from an old copy.
     RecordStoreLoss,

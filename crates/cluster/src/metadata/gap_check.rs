@@ -1,4 +1,4 @@
-//! What the entries of release 0.4.0 need in order to apply as they did in that release.
+//! What the entries of release 0.4.0-dev need in order to apply as they did in that release.
 //!
 //! It stored the gaps of the report log at the randomness replicas. After each start of disks that may
 //! be old, it checked those for a forgotten gap, and reads and the close waited for that. No gap opens

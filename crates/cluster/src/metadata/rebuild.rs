@@ -112,7 +112,7 @@ pub(crate) enum RebuildChange {
     /// Disks that nothing has verified vote in the epoch, and its log has a gap. The shards probably have
     /// more than the log, so nothing is rebuilt. The epoch is marked until a replay ends without a gap.
     RecordUnverified(Epoch),
-    /// Only release 0.4.0 proposes this and the next one. See [`super::gap_check`].
+    /// Only release 0.4.0-dev proposes this and the next one. See [`super::gap_check`].
     RestoreGaps(Vec<Gap>),
     RequestChecks(Epoch),
     UpdateGapCheck(GapCheck),

@@ -1,7 +1,7 @@
 //! What the metadata knows of an epoch's report log: how long each stream is, and whether it has a gap.
 //!
 //! A log has a *gap* if it may lack an acknowledged report. A store that loses its content causes a
-//! permanent one. The gaps of single streams are from release 0.4.0, which acknowledged reports during
+//! permanent one. The gaps of single streams are from release 0.4.0-dev, which acknowledged reports during
 //! an outage of the store.
 
 use std::collections::BTreeMap;
@@ -28,7 +28,7 @@ pub(crate) struct StreamRecord {
     pub generation: u32,
     /// The store has had at least this many objects of the stream.
     pub object_count: u64,
-    /// True if a writer of release 0.4.0 has acknowledged objects that may be only on its disk. Only that
+    /// True if a writer of release 0.4.0-dev has acknowledged objects that may be only on its disk. Only that
     /// process clears it: a later one cannot prove that this disk is not an old copy.
     pub has_gap: bool,
 }

@@ -1,4 +1,4 @@
-//! Uploads the objects that release 0.4.0 has left on this node's disk.
+//! Uploads the objects that release 0.4.0-dev has left on this node's disk.
 //!
 //! That release acknowledged reports during an outage of the store, and saved their objects in a
 //! backlog. Nothing adds to it now. Each stream's objects are uploaded in order, and several

@@ -41,7 +41,7 @@ pub(crate) struct LogWriter {
 pub struct LogGauges {
     /// For how long this node's requests to the store have failed.
     pub outage_ms: u64,
-    /// The size of the objects that release 0.4.0 has left on the disk, and that wait for their upload.
+    /// The size of the objects that release 0.4.0-dev has left on the disk, and that wait for their upload.
     pub backlog_bytes: u64,
     /// The bytes of reports that the store has taken.
     pub written_bytes: u64,

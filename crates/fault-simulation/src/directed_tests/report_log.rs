@@ -109,7 +109,7 @@ impl Simulation {
         self.read_results(process, EPOCH).0.accepted
     }
 
-    /// Moves the reports in the store to the disk of node `id`, as release 0.4.0 kept them in an outage.
+    /// Moves the reports in the store to the disk of node `id`, as release 0.4.0-dev kept them in an outage.
     fn create_backlog(&mut self, id: NodeId) {
         let disk = &self.hosts[&id].disk;
         disk.create_directory(Path::new("backlog/0")).unwrap();
