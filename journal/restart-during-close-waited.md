@@ -10,4 +10,5 @@
 
 **Test.** `majority_that_restarts_after_the_close_marker_needs_no_third_node`.
 
-**Cost.** None.
+**Cost.** An old disk can now vote during a close, as it can at any other time when the log vouches for it. One of 400 seeds with outages of the store did so, after two other nodes had computed their results.
+All counts were exact, but those files differed from the new close's, which raised `result_diverged`. A discarded replica's file is now no such evidence while `old_disk_voted` is listed. The test is `promises_hold_in_store_outage_seed_47000330`.

@@ -119,3 +119,12 @@ fn promises_hold_in_relay_seed_20039() {
 fn promises_hold_in_seed_42734() {
     run_scenario(&Scenario::from_seed(42734));
 }
+
+/// An old disk votes during a close, whose results two other nodes have computed already.
+#[test]
+fn promises_hold_in_store_outage_seed_47000330() {
+    run_scenario(&Scenario {
+        has_store_outages: true,
+        ..Scenario::from_seed(47_000_330)
+    });
+}

@@ -234,7 +234,12 @@ impl ResultStore {
         (self.found_results.contains(&result) || self.discarded_results.contains(&result))
             && !state.current.computed_results.contains(&result)
             && (metadata.epochs.get(&result.epoch)).is_some_and(|record| {
-                record.has_lost_reports || record.is_incomplete || record.generation > 0
+                let mut incidents = metadata.iterate_open_incidents();
+                record.has_lost_reports
+                    || record.is_incomplete
+                    || record.generation > 0
+                    // A fork can replace a shard's close without losing an acknowledged report.
+                    || incidents.any(|cause| cause.has_code(CauseCode::OldDiskVoted))
             })
             && !metadata.has_undecodable_data(result.epoch)
     }

@@ -55,7 +55,7 @@ impl Metadata {
         })
     }
 
-    pub(super) fn iterate_open_incidents(&self) -> impl Iterator<Item = &Cause> {
+    pub fn iterate_open_incidents(&self) -> impl Iterator<Item = &Cause> {
         let incidents = self.incidents.iter();
         incidents
             .filter(|incident| !incident.is_acknowledged)
