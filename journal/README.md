@@ -126,6 +126,8 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 - [The nodes' remaining cost against their floor](node-floor.md)
 - [The nodes at two sizes](node-scaling.md)
 - [One layer for the errors of the report log's store](store-errors.md)
+- [A collector acknowledges only what the report log has](acknowledge-only-what-is-logged.md)
+- [A logged report needs its key, its metric and the right store](logged-keys-and-stores.md)
 
 ## Counting and storage
 
