@@ -1,8 +1,9 @@
 //! Data directories that are copied, and put back later or at once.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use asterism_cluster_api::NodeId;
+use asterism_report_log::{ObjectHeader, ObjectId, decode_header};
 use asterism_storage::MemoryDisk;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
@@ -82,12 +83,45 @@ impl Simulation {
                 .expect("the list is not empty"),
             witness_delay_ms: duration_ms.min(12_000),
         };
-        // If the report log has no position that the copy lacks, it votes, and a replay submits the
-        // last objects again. The replicas of the witnesses are then on the lost branch.
-        let witnesses = (self.hosts.keys()).filter(|other| !restore.lagging_nodes.contains(other));
-        self.faults.damaged_nodes.extend(witnesses);
-        self.faults.may_have_forked = true;
+        let mut witnesses = Vec::from_iter(self.hosts.keys().copied());
+        witnesses.retain(|other| !restore.lagging_nodes.contains(other));
+        self.permit_fork_without_logged_position(witnesses, restore.age_ms);
         self.inject_restore(restore);
+    }
+
+    /// A copy that is taken now and restored after `age_ms` votes if the report log has no position
+    /// that it lacks. Only then may `witnesses` discard their replicas, as they do in
+    /// `known_issue_disk_that_lacks_only_the_last_objects_votes`.
+    pub(super) fn permit_fork_without_logged_position(
+        &mut self,
+        witnesses: Vec<NodeId>,
+        age_ms: u64,
+    ) {
+        let earlier_ids =
+            BTreeSet::from_iter(self.iterate_report_headers().map(|header| header.id));
+        self.schedule_event(age_ms, move |simulation| {
+            let has_later_position = simulation.iterate_report_headers().any(|header| {
+                let ids = (0..header.id.sequence).rev().map(|sequence| ObjectId {
+                    sequence,
+                    ..header.id
+                });
+                let uncommitted = &header.summary.uncommitted;
+                ids.take_while(|id| !earlier_ids.contains(id))
+                    .any(|id| !uncommitted.iter().any(|range| range.contains(&id.sequence)))
+            });
+            // With a replication factor, the position may be that of a shard which the node lacks.
+            if !has_later_position || simulation.scenario.replication_factor.is_some() {
+                simulation.faults.damaged_nodes.extend(witnesses);
+                simulation.faults.may_have_forked = true;
+            }
+        });
+    }
+
+    /// Omits the objects of revealed secrets, which have no metrics.
+    fn iterate_report_headers(&self) -> impl Iterator<Item = ObjectHeader> {
+        (self.store.memory.objects.iter())
+            .filter_map(|(key, object)| decode_header(ObjectId::parse_key(key)?, object).ok())
+            .filter(|header| header.metric_count > 0)
     }
 
     /// Copies the directory of a stopped node to another volume, which loses nothing.
