@@ -329,7 +329,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A restart in a new mount namespace counted as a boot](restart-in-a-mount-namespace.md)
 - [A retired metric's confirmed reports were discarded in the next epoch](retirement-in-a-reserved-epoch.md)
 - [Retries after the removal of a relay](retries-after-a-removal.md)
-- [Retries while one relay is missing](retries-beside-a-missing-relay.md)
+- [Retries while one relay is missing (open)](retries-beside-a-missing-relay.md)
 - [A rollback while the other holder is down](rollback-beside-a-stopped-neighbor.md)
 - [A restart of all collectors hid a relay's rollback](saved-relay-versions.md)
 - [A segment that passed its verification and could not be read](segment-verification.md)

@@ -11,4 +11,4 @@ Trusting the cluster's list would need no copy, but a collector could then turn 
 
 **Tests.** `running_relays_forget_a_removed_relay` and `retry_is_on_time_once_a_removed_relay_has_left_the_configuration`.
 
-**What remains.** `status` shows no cause while a relay's file is outdated. Since [one answer may be missing](retries-beside-a-missing-relay.md), that delays retries only beside a further failure.
+**What remains.** `status` shows no cause while a relay's file is outdated.

@@ -1,4 +1,6 @@
-# Retries while one relay is missing
+# Retries while one relay is missing (open)
+
+The rule below was built in commit `f156d18d`, and [is withdrawn](#why-it-is-withdrawn). The bug is open.
 
 Found by a model-run reading of the history, and shown on real processes by an independent, model-run test.
 
@@ -35,13 +37,19 @@ No rule here gives a receipt or erases a file, so a defect can delay or duplicat
 
 On real processes with a `max_delay` of 6 s, the value of 50 retries appeared 5.8 s after the last receipt, both with a relay down and after its restart. Before, 5 to 8 of them arrived within 18 s.
 
-Tests: `retries_are_delivered_within_ten_minutes_of_the_failure_of_one_relay` with the default delay, and `lookup.rs` in the spool's tests. Without faults of the relays, the simulation now requires the normal delay of every retry that states its age.
-
 **Cost.** A second set of fingerprints in each relay's memory, as large as the first. A retry beside a missing relay takes one more round trip. Neither was measured.
 
-## What remains
+Retries stayed late after two restarts, after a commit whose answer was lost, and if the client had encrypted them again.
 
-- Two relays that have restarted since a minute before the first attempt count as two missing answers: `known_issue_retry_is_late_after_two_relays_have_restarted_in_turn`.
-- A commit that a successor has stored, but whose answer was lost, is released by its writer, and the retry waits: `known_issue_retry_is_late_if_the_answers_to_its_first_commit_were_lost`.
-- An upload that its client has encrypted again states no age, and waits. It can contain new reports too.
-- A successor that takes over a journal within its 2 s also delivers the uploads that the writer would have left out.
+## Why it is withdrawn
+
+An independent, model-run test made both copies of an upload leave within `max_delay`, which links a client's reports:
+
+| Trigger | Uploads that arrived twice | Cause |
+|---|---|---|
+| A relay's links stall for under 5 s after its own lookup, and another relay claims the next retry | 3 to 5 of 8 | The first relay takes any claim for its own |
+| A paused relay of release 0.4.0-dev resumes | 7 of 8 | Its commits name no uploads, so no successor can tell it of the claim |
+| A paused relay resumes, and restarts or is taken over within 2 s | 7 of 8 | The uploads to leave out are only in its memory |
+
+The first two have small fixes. The third needs a claim that is durable, and that makes the successor refuse the late copy, which is the first option above.
+A delay is better than a link, so the rule was removed. `known_issue_retries_are_late_after_the_failure_of_one_relay` is its test with the default delay.

@@ -25,6 +25,9 @@ The first version sent only the present disk ID. An independent, model-run test 
 The same test restored the nodes from before the upgrade, after each relay had been moved, and all were refused.
 A report now also has the last 16 former disk IDs and the neighbors': `old_copy_from_before_the_upgrade_is_recognized_by_a_former_disk_id`.
 
+Naming the neighbors caused a loss, which another independent, model-run test found. While all relays pointed at another cluster, one started on an empty disk and joined it. Its peers then named its disk, were accepted too, and deleted 200 of 200 confirmed reports.
+So only a spool without a cluster ID names its neighbors: `relay_names_the_disk_id_of_each_move_and_without_a_cluster_id_those_of_its_neighbors`. A spool that has not met an upgraded cluster yet is still open to that sequence.
+
 ## The same mistake elsewhere
 
 - The verdict `closed` on a batch also deleted files, and a batch can reach the new URL before any directive does. Now only a directive closes an epoch, about a second later.

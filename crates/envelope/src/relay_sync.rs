@@ -54,8 +54,8 @@ pub struct ClusterIdentity {
     /// The keys of the epochs that the spool knows. They identify a cluster that has no ID yet, or has
     /// lost it in a restore.
     pub envelope_keys: Vec<EnvelopeKey>,
-    /// Its neighbors' disk IDs, and its own before each loss of data. They serve the same purpose once the
-    /// epochs of `envelope_keys` have closed.
+    /// Its disk IDs before each loss of data, and without an `id` its neighbors'. They serve the same purpose
+    /// once the epochs of `envelope_keys` have closed.
     #[serde(default)]
     pub disk_ids: Vec<u64>,
 }

@@ -91,8 +91,6 @@ pub struct PreparedUpload {
     pub(crate) source: u64,
     /// See [`RetryQuery::age_s`].
     pub(crate) age_s: Option<u32>,
-    /// Whether a lookup has shown that it is the first copy, so that a claim for it is this relay's own.
-    pub(crate) is_first_copy: bool,
     pub(crate) envelope_count: u32,
     /// The envelopes, each with its length prefix.
     pub(crate) batch: Bytes,
@@ -115,7 +113,6 @@ impl PreparedUpload {
             receipt: upload.compute_receipt(),
             source,
             age_s: retry.map(|retry| retry.age_s),
-            is_first_copy: false,
             envelope_count: envelope_count as u32,
             batch: batch.into(),
         }

@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::PeerError;
 use crate::data::mix::Recipe;
-use crate::data::receipts::Fingerprint;
 use crate::data::{FileId, FilePrefix};
 
 /// Limit on a request: a segment that was nearly complete, with a journal that exceeded its size.
@@ -55,21 +54,10 @@ pub(crate) enum Operation {
     BuildSegment { id: FileId, recipe: Recipe },
     /// Like [`Self::Poll`]. The answer has [`ListChanges`] instead of its `files`, or is [`NEEDS_LIST`].
     PollChanges(FileChanges),
-    /// Asks any relay for a [`ReceiptStatus`] of each upload. A message with a [`ReceiptDoubt`] for each
-    /// follows the answer, except from releases up to 0.4.0-dev.
+    /// Asks any relay for a [`ReceiptStatus`] of each upload.
     LookUpReceipts(Vec<ReceiptQuery>),
     /// Asks for the `Option<u32>` of envelopes in a file that is too damaged to show them.
     CountEnvelopes { id: FileId, size_bytes: u64 },
-    /// Like [`Self::AppendJournal`], with the fingerprints of its uploads unless they are repeats. The
-    /// answer is a list of those in the whole journal that a [`Self::ClaimUploads`] has named before.
-    AppendUploads {
-        prefix: FilePrefix,
-        offset: u64,
-        fingerprints: Vec<Fingerprint>,
-    },
-    /// Says that the sender stores these uploads as first copies, although one relay cannot deny them.
-    /// The answer has a `bool` for each: whether the receiver has had no copy of it.
-    ClaimUploads(Vec<ReceiptQuery>),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -86,17 +74,6 @@ pub(crate) enum ReceiptStatus {
     Absent,
     Possible,
     Confirmed,
-}
-
-/// Why a relay's status is [`ReceiptStatus::Possible`]. By default it has no doubt.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct ReceiptDoubt {
-    /// It is about to store the upload.
-    pub is_pending: bool,
-    /// It cannot remember whether it has stored the upload.
-    pub has_gap: bool,
-    /// The number of relays that were removed since the first attempt, up to 2.
-    pub removal_count: u8,
 }
 
 /// How the sender's files differ from those of the answer `list_id`. The IDs are sorted.
@@ -116,7 +93,7 @@ pub(crate) struct CommitNotice {
 }
 
 /// A message with a list of [`CommitNotice`] follows it, then a [`PollExtension`], and then its
-/// [`PollExtension::trailer`].
+/// [`PollExtension::cluster_id`].
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PollResponse {
     pub status: PeerStatus,
@@ -136,18 +113,9 @@ pub(crate) struct PollExtension {
     pub unix_ms: u64,
     /// `None` if it keeps no list for the sender.
     pub list_changes: Option<ListChanges>,
-    /// `None` for release 0.4.0-dev, which knows no later operation.
+    /// The cluster that its spool belongs to. Release 0.4.0-dev ignores it and does not send it.
     #[serde(skip)]
-    pub trailer: Option<PollTrailer>,
-}
-
-/// The part of a poll's answer that release 0.4.0-dev ignores and does not send.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct PollTrailer {
-    /// The cluster that its spool belongs to.
     pub cluster_id: Option<u64>,
-    /// Whether it has, or has released, every commit that it has confirmed to a writer.
-    pub has_intact_copies: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -207,7 +175,7 @@ pub(crate) fn encode_poll_response(
         encode_message(response),
         encode_message(&notices),
         encode_message(extension),
-        encode_message(&extension.trailer),
+        encode_message(&extension.cluster_id),
     ];
     messages.concat().into()
 }
@@ -220,7 +188,7 @@ pub(crate) fn decode_poll_response(
     let extension = decode_message(&rest)
         .ok()
         .map(|(extension, rest)| PollExtension {
-            trailer: decode_message(&rest).ok().and_then(|(trailer, _)| trailer),
+            cluster_id: decode_message(&rest).ok().and_then(|(id, _)| id),
             ..extension
         });
     Some((response, notices, extension))

@@ -1,7 +1,5 @@
 //! The plaintext of a journal in memory.
 
-use std::ops::Range;
-
 use bytes::Bytes;
 
 use super::format::split_batch;
@@ -15,8 +13,6 @@ const PREFIX_BYTES: usize = 2;
 pub(crate) struct Batches {
     buffers: Vec<Bytes>,
     lengths: Vec<u16>,
-    /// The envelopes that no segment gets. They keep their indexes, which a release refers to.
-    excluded_indexes: Vec<Range<u32>>,
 }
 
 impl Batches {
@@ -38,16 +34,6 @@ impl Batches {
     /// Keeps the first `envelope_count` envelopes.
     pub fn truncate_envelopes(&mut self, envelope_count: usize) {
         self.lengths.truncate(envelope_count);
-    }
-
-    pub fn exclude_envelopes(&mut self, indexes: Range<u32>) {
-        self.excluded_indexes.push(indexes);
-    }
-
-    /// `excluded_indexes` ascends, because commits end in their order.
-    pub fn is_excluded(&self, index: u32) -> bool {
-        let position = (self.excluded_indexes).partition_point(|indexes| indexes.end <= index);
-        (self.excluded_indexes.get(position)).is_some_and(|indexes| indexes.contains(&index))
     }
 
     pub fn iterate_envelopes(&self) -> impl Iterator<Item = &[u8]> {

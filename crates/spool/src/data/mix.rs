@@ -125,10 +125,9 @@ struct LoadedInput {
 impl LoadedInput {
     fn iterate_envelopes(&self) -> impl Iterator<Item = &[u8]> {
         let indexes = &self.range.indexes;
-        let envelopes = self.batches.iterate_envelopes();
-        (envelopes.skip((indexes.start - self.first_index) as usize))
-            .zip(indexes.clone())
-            .filter_map(|(envelope, index)| (!self.batches.is_excluded(index)).then_some(envelope))
+        (self.batches.iterate_envelopes())
+            .skip((indexes.start - self.first_index) as usize)
+            .take(indexes.len())
     }
 
     fn read_file(&mut self, disk: &dyn Disk, skip_policy: SkipPolicy) -> Result<(), ReadError> {

@@ -3,7 +3,7 @@
 //! A writer has many commits in flight, which arrive in any order and possibly twice. Each waits here
 //! until the bytes before it are durable, and those that have arrived meanwhile share one write.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
@@ -12,7 +12,6 @@ use bytes::Bytes;
 use super::copies::{Answer, create_conflict, finish_write};
 use super::journal::COMMIT_TIMEOUT_MS;
 use crate::data::journal::{append_journal, decrypt_commits};
-use crate::data::receipts::Fingerprint;
 use crate::data::{Batches, FileDecoder, FileId, FilePrefix, ReplicationOutput};
 use crate::message::encode_message;
 use crate::state::context::Context;
@@ -35,8 +34,6 @@ struct IncomingJournal {
     plaintext: Option<Plaintext>,
     /// When the last request arrived.
     received_ms: i64,
-    /// Its uploads that another relay had claimed. Each answer has all, because answers may be reordered.
-    claimed_fingerprints: BTreeSet<Fingerprint>,
 }
 
 /// With it, a segment is built without a read. Each commit is decrypted while it is in the processor's
@@ -57,17 +54,6 @@ struct Append {
 }
 
 impl IncomingJournals {
-    /// Records the uploads of the commits that are about to be received.
-    pub fn record_uploads(
-        &mut self,
-        context: &mut Context,
-        id: FileId,
-        fingerprints: Vec<Fingerprint>,
-    ) {
-        let claimed_fingerprints = context.copied_uploads.record_copies(id.epoch, fingerprints);
-        (self.journals.entry(id).or_default().claimed_fingerprints).extend(claimed_fingerprints);
-    }
-
     /// Answers once the journal has `pages` at `offset`, and so holds `prefix`.
     pub fn receive_commits(
         &mut self,
@@ -145,7 +131,7 @@ impl IncomingJournals {
         self.journals.retain(|&id, journal| {
             for append in (journal.appends).extract_if(.., |append| append.received_ms <= oldest_ms)
             {
-                answer_append(context, &append, None);
+                answer_append(context, &append, false);
             }
             let is_open = (context.files.get(id)).is_some_and(|file| file.state == FileState::Open);
             !journal.appends.is_empty() || (is_open && journal.received_ms > oldest_ms)
@@ -171,11 +157,7 @@ impl IncomingJournal {
         };
         let has_ended = |append: &mut Append| !is_open || append.get_end_offset() <= size_bytes;
         for append in self.appends.extract_if(.., has_ended) {
-            answer_append(
-                context,
-                &append,
-                is_open.then_some(&self.claimed_fingerprints),
-            );
+            answer_append(context, &append, is_open);
         }
         if !may_write {
             return;
@@ -207,19 +189,9 @@ impl Append {
     }
 }
 
-/// `claimed_fingerprints` is `None` unless the commits are stored.
-fn answer_append(
-    context: &mut Context,
-    append: &Append,
-    claimed_fingerprints: Option<&BTreeSet<Fingerprint>>,
-) {
-    // A writer of an earlier release expects the empty answer, and has no claimed upload.
-    let encode_answer = |fingerprints: &BTreeSet<_>| match fingerprints.is_empty() {
-        true => encode_message(&()),
-        false => encode_message(fingerprints),
-    };
+fn answer_append(context: &mut Context, append: &Append, is_stored: bool) {
     context.actions.push_back(Action::AnswerPeer {
         id: append.request_id,
-        result: (claimed_fingerprints.map(encode_answer)).ok_or_else(create_conflict),
+        result: (is_stored.then(|| encode_message(&()))).ok_or_else(create_conflict),
     });
 }

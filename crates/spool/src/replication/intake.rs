@@ -149,9 +149,6 @@ impl Intake {
                         (self.shedder).record_confirmation(now_ms - commit.arrival_ms, now_ms);
                     }
                     (self.requests).answer_uploads(context, commit.uploads, result);
-                    // A client that still waits sends them again, and the lookup finds the other copy.
-                    let result = Err(UploadFailure::Unknown);
-                    (self.requests).answer_uploads(context, commit.claimed_uploads, result);
                 }
             }
             while let Some(index) =

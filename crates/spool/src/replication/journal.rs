@@ -3,7 +3,7 @@
 //! A commit starts without waiting for the successor's answer to the previous one. Commits end in their
 //! order, and the first failure ends all later ones and the journal, so the confirmed ones are a prefix.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::io;
 
 use asterism_envelope::DiskVersion;
@@ -13,11 +13,9 @@ use super::links::Links;
 use super::mixer::Mixer;
 use super::successors::{AppendCall, Part, Successors};
 use crate::data::journal::{JournalEncoder, append_journal};
-use crate::data::receipts::Fingerprint;
 use crate::data::{Batches, FileId, FilePrefix, Pool, ReplicationOutput};
 use crate::state::context::Context;
 use crate::state::files::FileState;
-use crate::state::receipts::truncate_receipt;
 use crate::window::Window;
 use crate::{PreparedUpload, UploadFailure};
 
@@ -47,14 +45,10 @@ pub(super) struct Journal {
     end_ms: i64,
     /// This relay's disk before the first commit.
     disk: DiskVersion,
-    /// The uploads that another relay has claimed before their copies reached a successor.
-    claimed_fingerprints: BTreeSet<Fingerprint>,
 }
 
 pub(super) struct Commit {
     pub uploads: Vec<PreparedUpload>,
-    /// Those that it has left out of `uploads` and of the segment, because another relay stores them.
-    pub claimed_uploads: Vec<PreparedUpload>,
     /// When the first of `uploads` arrived.
     pub arrival_ms: i64,
     pub start_ms: i64,
@@ -106,7 +100,6 @@ impl Journal {
                 version: context.durable_disk_version,
                 ..context.record.disk
             },
-            claimed_fingerprints: BTreeSet::new(),
         }
     }
 
@@ -218,9 +211,7 @@ impl Journal {
         let pages = self.encoder.encode_commit(prefix, batches.clone());
         batches.for_each(|batch| self.batches.push_batch(batch.clone()));
         let size_bytes = pages.len();
-        let first_uploads = uploads.iter().filter(|upload| !upload.pool.is_repeat);
         self.parts.push(Part {
-            fingerprints: (first_uploads.map(|upload| truncate_receipt(upload.receipt))).collect(),
             pages,
             offset,
             prefix,
@@ -228,7 +219,6 @@ impl Journal {
         let receiver = self.send_part(context, links, self.parts.len() - 1);
         self.commits.push_back(Commit {
             uploads,
-            claimed_uploads: Vec::new(),
             arrival_ms,
             start_ms: context.now_ms(),
             size_bytes,
@@ -256,10 +246,6 @@ impl Journal {
                 WriteState::Failed
             }
         };
-    }
-
-    pub fn record_claims(&mut self, fingerprints: Vec<Fingerprint>) {
-        self.claimed_fingerprints.extend(fingerprints);
     }
 
     pub fn handle_peer_write(
@@ -304,9 +290,8 @@ impl Journal {
         {
             return None;
         }
-        let mut commit = self.commits.pop_front()?;
+        let commit = self.commits.pop_front()?;
         if is_durable {
-            self.exclude_claimed_uploads(&mut commit);
             links.record_commit(elapsed_ms, context.now_ms());
             self.confirmed_envelope_count = self.parts[index].prefix.envelope_count;
             (self.successors).queue_notices(context, index, self.parts[index].prefix, self.disk);
@@ -337,22 +322,6 @@ impl Journal {
                 .truncate_envelopes(self.confirmed_envelope_count as usize);
             mixer.cache_journal(self.prefix, self.batches);
         }
-    }
-
-    /// `commit` must follow the confirmed envelopes.
-    fn exclude_claimed_uploads(&mut self, commit: &mut Commit) {
-        let mut end_index = self.confirmed_envelope_count;
-        let is_claimed = |upload: &mut PreparedUpload| {
-            let start_index = end_index;
-            end_index += upload.envelope_count;
-            let is_claimed = !upload.is_first_copy
-                && (self.claimed_fingerprints).contains(&truncate_receipt(upload.receipt));
-            if is_claimed {
-                self.batches.exclude_envelopes(start_index..end_index);
-            }
-            is_claimed
-        };
-        commit.claimed_uploads = commit.uploads.extract_if(.., is_claimed).collect();
     }
 
     /// Sends the oldest commit, whose part has `index`, to a further successor if it has failed or

@@ -22,7 +22,7 @@ use crate::data::segment::SkipPolicy;
 use crate::data::{Batches, FileId, FilePrefix, FileRange, Pool, ReadError, ReplicationOutput};
 use crate::message::Operation;
 use crate::state::context::Context;
-use crate::state::files::{ConfirmedCount, DiscardReason, File, FileState};
+use crate::state::files::{DiscardReason, File, FileState};
 use crate::state::lease::Ownership;
 use crate::state::merge::merge_windows;
 
@@ -65,7 +65,6 @@ impl Mixer {
     }
 
     pub fn start_mixes(&mut self, context: &mut Context, links: &Links) {
-        super::tails::classify_journals(context);
         let (files, now_ms) = (&context.files, context.now_ms());
         (self.cached_journals)
             .retain(|&id, _| files.get(id).is_some_and(|file| file.count_pending() > 0));
@@ -170,11 +169,7 @@ impl Mixer {
         let inputs = Vec::from_iter(ids.iter().map(|&id| {
             let (file, cache) = (&mut context.files[id], self.cached_journals.get(&id));
             file.is_locked = true;
-            let end_index = match (cache, file.confirmed_count) {
-                (Some((prefix, _)), _) => prefix.envelope_count,
-                (None, ConfirmedCount::AtMost(count)) => count.min(file.envelope_count),
-                (None, _) => file.envelope_count,
-            };
+            let end_index = cache.map_or(file.envelope_count, |(prefix, _)| prefix.envelope_count);
             MixInput {
                 range: FileRange {
                     id,

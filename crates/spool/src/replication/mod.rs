@@ -12,7 +12,6 @@ mod parts;
 mod repair;
 mod shedding;
 mod successors;
-mod tails;
 
 use asterism_envelope::Receipt;
 use asterism_protocol::Epoch;
@@ -20,7 +19,7 @@ use bytes::Bytes;
 
 pub(crate) use self::copies::Answer;
 use crate::data::{FileId, ReplicationOutput};
-use crate::message::{NEEDS_PAGES, Operation, decode_message, encode_message};
+use crate::message::{NEEDS_PAGES, Operation, encode_message};
 use crate::state::POLL_TIMEOUT_MS;
 use crate::state::context::{Context, Purpose};
 use crate::state::peers::Peer;
@@ -127,17 +126,6 @@ impl Replication {
             }
             Operation::AppendJournal { prefix, offset } => {
                 copies::check_sender(context, sender_index, prefix.id)?;
-                (context.copied_uploads).record_unnamed_copies(context.now_ms());
-                (self.incoming).receive_commits(context, request_id, prefix, offset, payload)
-            }
-            Operation::AppendUploads {
-                prefix,
-                offset,
-                fingerprints,
-            } => {
-                copies::check_sender(context, sender_index, prefix.id)?;
-                self.incoming
-                    .record_uploads(context, prefix.id, fingerprints);
                 (self.incoming).receive_commits(context, request_id, prefix, offset, payload)
             }
             Operation::BuildSegment { id, recipe } => {
@@ -173,11 +161,8 @@ impl Replication {
         let (now_ms, is_stored) = (context.now_ms(), response == Some(encode_message(&())));
         match call {
             ReplicationCall::Append(call) => {
-                // Only an append that is stored has an answer.
-                let (prefix, is_stored) = (call.prefix, response.is_some());
+                let prefix = call.prefix;
                 if let Some(journal) = self.intake.find_journal(prefix.id) {
-                    let claims = response.and_then(|bytes| decode_message(&bytes).ok());
-                    journal.record_claims(claims.map_or_else(Vec::new, |(claims, _)| claims));
                     journal.handle_peer_write(context, peer_index, call, is_stored);
                 } else if let Some(file) = context.files.get_mut(prefix.id)
                     && is_stored

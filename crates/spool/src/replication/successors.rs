@@ -9,7 +9,6 @@ use super::ReplicationCall;
 use super::journal::COMMIT_SIZE_BYTES;
 use super::links::Links;
 use crate::data::FilePrefix;
-use crate::data::receipts::Fingerprint;
 use crate::message::{CommitNotice, Operation};
 use crate::state::context::Context;
 
@@ -19,8 +18,6 @@ pub(super) struct Part {
     pub offset: u64,
     /// What the journal holds after it.
     pub prefix: FilePrefix,
-    /// Those of its uploads, unless they are repeats.
-    pub fingerprints: Vec<Fingerprint>,
 }
 
 /// Identifies a request that appends to a successor's copy.
@@ -180,7 +177,7 @@ impl Successors {
         while let Some(&Part { offset, .. }) = parts.get(successor.sent_count) {
             let missing_parts = parts[successor.sent_count..].iter();
             let request_parts = missing_parts.take_while(|part| part.offset - offset < max_bytes);
-            let pages = Vec::from_iter(request_parts.clone().map(|part| part.pages.clone()));
+            let pages = Vec::from_iter(request_parts.map(|part| part.pages.clone()));
             successor.sent_count += pages.len();
             let prefix = parts[successor.sent_count - 1].prefix;
             let call = AppendCall {
@@ -188,15 +185,7 @@ impl Successors {
                 part_count: successor.sent_count,
                 failure_count: successor.failure_count,
             };
-            let operation = match context.peers[peer_index].get_trailer() {
-                Some(_) => Operation::AppendUploads {
-                    prefix,
-                    offset,
-                    fingerprints: (request_parts.flat_map(|part| &part.fingerprints).copied())
-                        .collect(),
-                },
-                None => Operation::AppendJournal { prefix, offset },
-            };
+            let operation = Operation::AppendJournal { prefix, offset };
             context.call_peer(peer_index, ReplicationCall::Append(call), operation, &pages);
         }
     }

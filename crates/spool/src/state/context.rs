@@ -9,9 +9,8 @@ use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-use super::copied_uploads::CopiedUploads;
 use super::disk_health::DiskHealth;
-use super::files::{ConfirmedCount, File, FileState, Files};
+use super::files::{File, FileState, Files};
 use super::lease::{Arbiter, ClusterLease, Ownership};
 use super::peers::Peers;
 use super::poll_lists::FileStatuses;
@@ -51,7 +50,6 @@ pub(crate) struct Context {
     pub peers: Peers,
     pub sources: Sources,
     pub receipts: Receipts,
-    pub copied_uploads: CopiedUploads,
     pub disk: DiskHealth,
     pub lease: Option<ClusterLease>,
     /// Whether collectors and the disk worked at the last tick.
@@ -95,7 +93,6 @@ impl Context {
             directive: None,
             files: Files::default(),
             receipts: Receipts::default(),
-            copied_uploads: CopiedUploads::new(now),
             sources: Sources::default(),
             disk: DiskHealth::default(),
             lease: None,
@@ -238,7 +235,6 @@ impl Context {
             trimmed_count: 0,
             size_bytes: 0,
             is_fully_counted: false,
-            confirmed_count: ConfirmedCount::All,
             replicas: Vec::from_iter(
                 header
                     .replicas

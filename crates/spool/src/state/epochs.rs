@@ -73,11 +73,13 @@ impl Record {
 
     pub fn describe_cluster(&self) -> ClusterIdentity {
         let keys = (self.epochs.values()).filter_map(|record| record.get_cluster_key());
+        // A neighbor on an empty disk may have joined another cluster, which then knows its disk ID.
+        let peer_disks = (self.peer_disks.values()).filter(|_| self.cluster_id.is_none());
         ClusterIdentity {
             id: self.cluster_id,
             envelope_keys: keys.collect(),
             // An empty disk, and a relay of which the cluster knows only the name, have the ID 0.
-            disk_ids: (self.peer_disks.values().map(|disk| disk.disk_id))
+            disk_ids: (peer_disks.map(|disk| disk.disk_id))
                 .chain(self.former_disk_ids.iter().copied())
                 .filter(|&id| id != 0)
                 .collect(),

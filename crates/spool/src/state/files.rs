@@ -69,7 +69,6 @@ pub(crate) struct File {
     pub size_bytes: u64,
     /// Whether `envelope_count` covers all of `size_bytes`. A torn or failed commit adds only to the size.
     pub is_fully_counted: bool,
-    pub confirmed_count: ConfirmedCount,
     /// The files that stay unreleased until this segment is on two relays, or is delivered.
     pub inputs: Vec<FileRange>,
     /// The peer indexes of the relays that may hold it, in order of preference. Empty if any may.
@@ -94,16 +93,6 @@ pub(crate) enum FileState {
     Damaged,
     /// It waits for its erasure.
     Obsolete,
-}
-
-/// How many leading envelopes of a file may have had a receipt.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum ConfirmedCount {
-    All,
-    /// It is a journal that an earlier process has written, so only the successors can tell.
-    Unknown,
-    /// The later envelopes have reached no successor, so another relay may have stored their retries.
-    AtMost(u32),
 }
 
 /// Why the erasure of a file loses no confirmed envelope, or only those of a reported loss.

@@ -3,7 +3,6 @@
 mod checkpoint;
 mod cleanup;
 pub(crate) mod context;
-pub(crate) mod copied_uploads;
 pub(crate) mod disk_health;
 pub(crate) mod epochs;
 pub(crate) mod files;
@@ -30,7 +29,7 @@ use self::peers::OWN_INDEX;
 pub use self::report::SpoolStatus;
 use crate::data::Output;
 use crate::delivery::{lag, schedule, sender};
-use crate::lookup::{LOOKUP_TIMEOUT_MS, ReceiptLookup, answer_claims};
+use crate::lookup::{LOOKUP_TIMEOUT_MS, ReceiptLookup};
 use crate::message::{NEEDS_LIST, Operation, Request, decode_message, encode_message};
 use crate::replication::{Answer, Replication};
 use crate::{Action, Event, Now, PeerError, PreparedUpload, SpoolSettings};
@@ -185,7 +184,6 @@ impl SpoolState {
                 context.files.has_files(epoch) || context.receipts.stored_epochs.contains(&epoch)
             });
         context.receipts.expire_receipts(now_ms);
-        (context.copied_uploads).expire_uploads(&context.record, now_ms);
         self.lookup.expire_promises(now_ms);
         self.replication.expire_requests(context);
         witnesses::check_witnesses(context);
@@ -369,7 +367,6 @@ impl SpoolState {
                 &self.replication,
                 queries,
             ))),
-            Operation::ClaimUploads(queries) => Ok(Some(answer_claims(context, queries))),
             Operation::CountEnvelopes { id, size_bytes } => {
                 let count = context.files.find_envelope_count(id, size_bytes);
                 Ok(Some(encode_message(&count)))

@@ -5,7 +5,7 @@ use asterism_protocol::Epoch;
 
 use crate::SpoolSettings;
 use crate::data::record::Membership;
-use crate::message::{CommitNotice, PeerStatus, PollExtension, PollResponse, PollTrailer};
+use crate::message::{CommitNotice, PeerStatus, PollExtension, PollResponse};
 
 /// The index of this relay's own name.
 pub(crate) const OWN_INDEX: usize = 0;
@@ -52,10 +52,6 @@ pub(crate) struct Peer {
 impl Peer {
     pub fn is_reachable(&self) -> bool {
         self.is_responsive == Some(true)
-    }
-
-    pub fn get_trailer(&self) -> Option<PollTrailer> {
-        self.extension.as_ref()?.trailer
     }
 
     pub fn accepts_epoch(&self, epoch: Epoch) -> bool {

@@ -12,7 +12,7 @@ use super::witnesses;
 use crate::data::{FileId, FilePrefix};
 use crate::message::{
     FileChanges, FileStatus, ListChanges, NEEDS_LIST, Operation, PeerStatus, PollExtension,
-    PollResponse, PollTrailer, decode_poll_response, encode_poll_response,
+    PollResponse, decode_poll_response, encode_poll_response,
 };
 use crate::replication::notices;
 
@@ -101,7 +101,7 @@ impl Polls {
     ) {
         // A relay of another cluster would deliver the copies there, and release them here.
         let answer = (answer.as_ref().and_then(decode_poll_response)).filter(|(.., extension)| {
-            let peer_id = extension.as_ref().and_then(|each| each.trailer?.cluster_id);
+            let peer_id = extension.as_ref().and_then(|each| each.cluster_id);
             (peer_id.zip(context.record.cluster_id)).is_none_or(|(id, own_id)| id == own_id)
         });
         let peer = &mut context.peers[peer_index];
@@ -137,12 +137,7 @@ fn encode_answer(
         confirmation_ms,
         unix_ms: context.now.unix_ms,
         list_changes,
-        trailer: Some(PollTrailer {
-            cluster_id: context.record.cluster_id,
-            has_intact_copies: context.record.is_synchronized
-                && !(context.files.iter())
-                    .any(|(_, file)| file.is_unreadable() || file.state == FileState::Damaged),
-        }),
+        cluster_id: context.record.cluster_id,
     };
     encode_poll_response(response, &notices, &extension)
 }

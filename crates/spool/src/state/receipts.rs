@@ -92,21 +92,8 @@ impl Receipts {
         }
     }
 
-    /// Returns a set that lacks all uploads from before `now`.
-    pub fn start_empty(now: Now) -> Self {
-        Self {
-            hour: (now.monotonic_ms / HOUR_MS) as u8,
-            complete_since_ms: now.monotonic_ms as i64,
-            ..Self::default()
-        }
-    }
-
     pub fn contains(&self, receipt: Receipt) -> bool {
-        self.has_fingerprint(truncate_receipt(receipt))
-    }
-
-    pub fn has_fingerprint(&self, fingerprint: Fingerprint) -> bool {
-        let (bucket_index, fingerprint) = split_fingerprint(fingerprint);
+        let (bucket_index, fingerprint) = split_fingerprint(truncate_receipt(receipt));
         let epochs = self.stored_epochs.iter().copied().map(Some).chain([None]);
         let buckets = epochs.filter_map(|epoch| self.buckets.get(&(epoch, bucket_index)));
         buckets.flatten().any(|entry| entry & !0xff == fingerprint)
@@ -131,24 +118,13 @@ impl Receipts {
 
     pub fn record_unknown_outcome(&mut self, receipt: Receipt, now_ms: i64) {
         if !self.unknown_outcomes.insert(receipt, now_ms) {
-            self.unknown_outcomes = RecentReceipts::default();
-            self.record_gap(now_ms);
+            (self.unknown_outcomes, self.complete_since_ms) = (RecentReceipts::default(), now_ms);
         }
-    }
-
-    /// Records that it may lack any upload up to `now_ms`.
-    pub fn record_gap(&mut self, now_ms: i64) {
-        self.complete_since_ms = now_ms;
     }
 
     pub fn insert(&mut self, epoch: Epoch, receipt: Receipt) {
         let fingerprint = truncate_receipt(receipt);
         (self.unsaved_fingerprints.entry(epoch).or_default()).push(fingerprint);
-        self.insert_in_memory(epoch, fingerprint);
-    }
-
-    /// Like [`Self::insert`], for a fingerprint that no file gets.
-    pub fn insert_in_memory(&mut self, epoch: Epoch, fingerprint: Fingerprint) {
         self.stored_epochs.insert(epoch);
         self.insert_fingerprint(Some(epoch), fingerprint);
     }
@@ -165,13 +141,6 @@ impl Receipts {
             hour: now.unix_ms / HOUR_MS,
             fingerprints: std::mem::take(&mut self.unsaved_fingerprints),
             closed_epochs,
-        }
-    }
-
-    /// Forgets the closed epochs of a set that has no files.
-    pub fn remove_epochs(&mut self, is_closed: impl Fn(Epoch) -> bool) {
-        for epoch in self.stored_epochs.extract_if(.., |&epoch| is_closed(epoch)) {
-            self.buckets.retain(|key, _| key.0 != Some(epoch));
         }
     }
 
@@ -198,7 +167,7 @@ impl Receipts {
     }
 }
 
-pub(crate) fn truncate_receipt(receipt: Receipt) -> Fingerprint {
+fn truncate_receipt(receipt: Receipt) -> Fingerprint {
     *receipt.0.first_chunk().expect("a receipt has 32 bytes")
 }
 

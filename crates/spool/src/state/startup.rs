@@ -5,8 +5,7 @@ use std::collections::BTreeMap;
 use asterism_storage::{Disk, StorageError};
 
 use super::context::Context;
-use super::files::{ConfirmedCount, FileState, UNKNOWN_ENVELOPE_COUNT};
-use super::peers::OWN_INDEX;
+use super::files::{FileState, UNKNOWN_ENVELOPE_COUNT};
 use super::receipts::Receipts;
 use crate::data::directory::{FailedFiles, erase_path, load_files, overwrite_key, parse_file_id};
 use crate::data::journal::{Tail, read_envelope_count};
@@ -62,9 +61,6 @@ pub(super) fn load_context(
         if let Some((_, details)) = saved_files.get(&loaded.id) {
             file.previous_age_ms = details.age_ms;
             file.load_window(now.get_offset_ms());
-        }
-        if !file.is_segment && file.replicas.first() == Some(&OWN_INDEX) {
-            file.confirmed_count = ConfirmedCount::Unknown;
         }
         let is_damaged = loaded.tail == Tail::Damaged;
         file.is_fully_counted = loaded.tail == Tail::Intact;

@@ -56,21 +56,30 @@ fn peer_whose_new_disk_has_joined_another_cluster_gets_no_copy() {
     assert_eq!(world.count_files(), 0);
 }
 
-/// An old copy of the relay or of the nodes may share nothing else with the other side.
+/// An old copy of the relay or of the nodes may share nothing else with the other side. But a neighbor
+/// may have joined another cluster, which must not take a spool with an ID for its own.
 #[test]
-fn relay_names_the_disk_ids_of_its_neighbors_and_of_each_move() {
-    let mut world = World::start();
-    let mut expected = Vec::from_iter((1..3).map(|index| world.get_report(index).disk_id));
-    for _ in 0..2 {
-        expected.push(world.get_report(0).disk_id);
-        expected.sort();
-        world.relays[0].disk.renew_inodes();
-        world.restart_relay(0);
-        for duration_ms in [0, 2 * TAKEOVER_MS] {
-            world.run_for(duration_ms);
-            let mut disk_ids = world.get_sync(0).cluster.disk_ids;
-            disk_ids.sort();
-            assert_eq!(disk_ids, expected);
+fn relay_names_the_disk_id_of_each_move_and_without_a_cluster_id_those_of_its_neighbors() {
+    for has_cluster_id in [false, true] {
+        let mut world = World::start();
+        for index in (0..3).filter(|_| !has_cluster_id) {
+            world.relays[index].cluster_id = None;
+            world.replace_disk(index, MemoryDisk::new(0));
+            world.run_for(2 * TAKEOVER_MS);
+        }
+        let neighbors = (1..3).filter(|_| !has_cluster_id);
+        let mut expected = Vec::from_iter(neighbors.map(|index| world.get_report(index).disk_id));
+        for _ in 0..2 {
+            expected.push(world.get_report(0).disk_id);
+            expected.sort();
+            world.relays[0].disk.renew_inodes();
+            world.restart_relay(0);
+            for duration_ms in [0, 2 * TAKEOVER_MS] {
+                world.run_for(duration_ms);
+                let mut disk_ids = world.get_sync(0).cluster.disk_ids;
+                disk_ids.sort();
+                assert_eq!(disk_ids, expected, "has_cluster_id={has_cluster_id}");
+            }
         }
     }
 }
