@@ -7,6 +7,7 @@
 //! So is one with a row that has been hidden since, and a file that lacks an unhidden row is rewritten.
 
 mod hidden_rows;
+mod lookup;
 mod s3_checksums;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,7 +16,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use asterism_protocol::Metric;
-use asterism_s3::S3Connection;
+use asterism_s3::{BucketLister, S3Connection};
 use aws_lc_rs::digest;
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt, stream};
@@ -33,7 +34,7 @@ use crate::documents::{EpochDocument, MetricReports};
 use crate::export::{ExportOptions, start_export};
 use crate::scan::ScanPool;
 use crate::source::{EpochSource, MetricSource};
-use crate::{ArchiveConfig, ExportFormat, S3Config};
+use crate::{ArchiveConfig, ExportFormat};
 
 const MANIFEST_VERSION: u32 = 1;
 const MANIFEST_NAME: &str = "manifest.json";
@@ -48,6 +49,8 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub struct Archive {
     store: Arc<dyn ObjectStore>,
+    /// `None` for a directory.
+    lister: Option<BucketLister>,
     format: ExportFormat,
     scan_pool: ScanPool,
 }
@@ -106,6 +109,7 @@ struct ArchivedFile {
 impl Archive {
     /// Validates `config` and reads the credentials. Sends no request.
     pub async fn open(config: &ArchiveConfig) -> Result<Self> {
+        let mut lister = None;
         let store: Arc<dyn ObjectStore> = match (&config.directory, &config.s3) {
             (Some(directory), None) => {
                 tokio::fs::create_dir_all(directory)
@@ -118,11 +122,17 @@ impl Archive {
                     })?;
                 Arc::new(LocalFileSystem::new_with_prefix(directory)?.with_fsync(true))
             }
-            (None, Some(s3)) => Arc::new(open_s3_store(s3).await?),
+            (None, Some(s3)) => {
+                let connection = S3Connection::open(s3, "operator.archive.s3").await?;
+                let store = open_s3_store(&connection)?;
+                lister = Some(BucketLister::new(connection)?);
+                Arc::new(store)
+            }
             _ => bail!("operator.archive needs exactly one of directory and s3"),
         };
         Ok(Self {
             store,
+            lister,
             format: config.format,
             scan_pool: ScanPool::default(),
         })
@@ -380,26 +390,6 @@ impl Archive {
         Ok(None)
     }
 
-    /// Returns `None` if the object does not exist.
-    ///
-    /// It sends HEAD, because S3 answers GET with 403 for an object in an offline storage class.
-    /// Without `s3:ListBucket`, S3 answers 403 for a missing key. It does the same without
-    /// `s3:GetObject`, so an object that exists must be readable before 403 allows an overwrite.
-    async fn find_size(&self, path: &Path) -> Result<Option<u64>> {
-        match self.store.head(path).await {
-            Err(object_store::Error::NotFound { .. }) => Ok(None),
-            Err(object_store::Error::PermissionDenied { .. }) => {
-                let path = Path::from(PROBE_NAME);
-                let result = self.store.put(&path, "".into()).await;
-                result.context("the archive needs valid credentials with s3:PutObject")?;
-                let result = self.store.head(&path).await;
-                result.context("the archive needs s3:GetObject")?;
-                Ok(None)
-            }
-            result => Ok(Some(result?.size)),
-        }
-    }
-
     async fn hash_object(&self, path: &Path) -> Result<Content> {
         Ok(hash_chunks(self.store.get(path).await?.into_stream()).await?)
     }
@@ -539,8 +529,7 @@ async fn hash_chunks<E>(
     Ok(hasher.finish())
 }
 
-async fn open_s3_store(config: &S3Config) -> Result<impl ObjectStore> {
-    let connection = S3Connection::open(config, "operator.archive.s3").await?;
+fn open_s3_store(connection: &S3Connection) -> Result<impl ObjectStore + use<>> {
     let store = ChecksumStore::new(connection.create_builder(RETRY_TIMEOUT))?;
     Ok(PrefixStore::new(store, connection.get_prefix()))
 }
@@ -572,7 +561,8 @@ mod tests {
             "endpoint": endpoint, "bucket": "results", "credentials_path": credentials.path(),
         });
         let config = serde_json::from_value(config).unwrap();
-        Arc::new(open_s3_store(&config).await.unwrap()) as Arc<dyn ObjectStore>
+        let connection = S3Connection::open(&config, "s3").await.unwrap();
+        Arc::new(open_s3_store(&connection).unwrap()) as Arc<dyn ObjectStore>
     }
 
     #[tokio::test]
@@ -599,6 +589,7 @@ mod tests {
         for (row_count, expected_count) in [(0, 1), (1, 2)] {
             let archive = Archive {
                 store: Arc::new(object_store::memory::InMemory::new()),
+                lister: None,
                 format: ExportFormat::Parquet,
                 scan_pool: ScanPool::default(),
             };

@@ -81,6 +81,8 @@ struct BucketModel {
     has_object_lock: bool,
     /// Whether the objects are in a storage class such as GLACIER.
     is_offline: bool,
+    /// The number of further requests that a proxy answers with 404.
+    misrouted_count: usize,
 }
 
 /// Returns once epoch 5 is closed.
@@ -95,6 +97,10 @@ async fn start_with_bucket(
         let has_checksum = headers.contains_key("x-amz-checksum-sha256");
         let is_denied = bucket.denies_get_object || (bucket.is_offline && method == Method::GET);
         let (status, body) = match bucket.objects.get(&path) {
+            _ if bucket.misrouted_count > 0 => {
+                bucket.misrouted_count -= 1;
+                (StatusCode::NOT_FOUND, Bytes::new())
+            }
             _ if method == Method::PUT && bucket.has_object_lock && !has_checksum => {
                 (StatusCode::BAD_REQUEST, Bytes::new())
             }
@@ -188,4 +194,26 @@ async fn offline_manifest_is_not_overwritten() {
     )
     .await;
     assert_eq!(get_manifest(), expected);
+}
+
+#[tokio::test]
+async fn short_outage_of_a_proxy_permits_no_overwrite_of_the_only_complete_copy() {
+    for misrouted_count in 1..=6 {
+        let (fixture, bucket, _credentials) = start_with_bucket(Default::default(), "").await;
+        wait_until(async || has_object(&bucket, "5/manifest.json")).await;
+        let get_file = || bucket.lock().unwrap().objects["/results/5/usage.parquet"].clone();
+        let expected = get_file();
+        {
+            let mut bucket = bucket.lock().unwrap();
+            let object = bucket.objects.get_mut("/results/5/manifest.json").unwrap();
+            let mut manifest: serde_json::Value = serde_json::from_slice(object).unwrap();
+            manifest["reports"]["accepted"] = 40.into();
+            *object = manifest.to_string().into();
+            bucket.misrouted_count = misrouted_count;
+        }
+        fixture.cluster.discard_results(5);
+        fixture.cluster.mark_incomplete(5);
+        wait_until(async || expire_results(&fixture, 5).await.status() == 204).await;
+        assert!(get_file() == expected, "misrouted_count={misrouted_count}");
+    }
 }
