@@ -133,7 +133,7 @@ impl Replicas {
         let mut index = self.preferred_index.load(Ordering::Relaxed);
         loop {
             let mut failures = String::new();
-            let mut unauthorized_count = 0;
+            let (mut unauthorized_count, mut has_response) = (0, false);
             for _ in 0..self.urls.len() {
                 let url = &self.urls[index % self.urls.len()];
                 let error = match attempt(&self.client, url).await {
@@ -150,13 +150,18 @@ impl Replicas {
                 if is_final {
                     return Err(error);
                 }
+                has_response |= get_response_status(&error).is_some();
                 failures += &format!("\n  {url}: {}", error.root_cause());
                 index += 1;
                 self.preferred_index.store(index, Ordering::Relaxed);
             }
             if Instant::now() >= deadline {
+                let advice = match has_response {
+                    true => "",
+                    false => "; check that the cluster is running",
+                };
                 bail!(
-                    "no {} can serve the request; check that the cluster is running:{failures}",
+                    "no {} can serve the request{advice}:{failures}",
                     self.server_name
                 );
             }

@@ -102,12 +102,13 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
                 let names = hiding_versions.join(", ");
                 format!("the version {names} hides it; unhide it there with --metric")
             });
+            // An attempt of unknown outcome may have removed the row, and only this one confirms that.
+            client.send_json(Method::DELETE, &path, &row).await?;
             ensure!(
-                rows.contains(&row),
+                rows.contains(&row) || is_published(&client, metric, &row).await?,
                 "this row is not in `asterism rows list-hidden`{}",
                 remedy.map_or_else(String::new, |text| format!(", but {text}"))
             );
-            client.send_json(Method::DELETE, &path, &row).await?;
             match remedy {
                 None => print_line("The row is no longer hidden."),
                 Some(text) => print_line(format_args!("The row has left this list, but {text}.")),
@@ -149,7 +150,7 @@ async fn is_hidden_by(
         .any(|pattern| pattern.len() <= row.values.len() && matches_prefix(&pattern, &row.values)))
 }
 
-/// A mistyped value would leave the real row visible.
+/// A mistyped value would leave the real row as it is.
 async fn is_published(client: &OperatorClient, metric: &str, row: &HiddenRow) -> Result<bool> {
     let mut query = vec![("epoch_count", SEARCHED_EPOCH_COUNT.to_string())];
     for (depth, value) in (1..).zip(&row.values) {

@@ -1,9 +1,10 @@
 //! `settings`: cluster-wide settings that can change after `init`.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use asterism_query::documents::{ReplicationFactorRequest, ShardCountRequest};
 use clap::{ArgGroup, Args};
 use reqwest::Method;
+use serde_json::json;
 
 use super::DirectoryArgument;
 use crate::operator_client::OperatorClient;
@@ -25,31 +26,37 @@ pub struct Arguments {
     drain_timeout: Option<std::time::Duration>,
 }
 
+/// Each option is a command of its own, so the failure of one does not hold back the others.
 pub async fn run_command(arguments: Arguments) -> Result<()> {
     let client = OperatorClient::load(&arguments.cluster.directory)?;
+    let mut changes = Vec::new();
     if let Some(replication_factor) = arguments.replication_factor {
-        let request = ReplicationFactorRequest { replication_factor };
-        client
-            .send_json(Method::PUT, "/v1/settings/replication-factor", &request)
-            .await?;
-        print_line(format_args!(
-            "The replication factor is {replication_factor}."
-        ))?;
+        let request = json!(ReplicationFactorRequest { replication_factor });
+        let message = format!("The replication factor is {replication_factor}.");
+        changes.push(("replication-factor", request, message));
     }
     if let Some(request) = arguments.shard_count {
-        client
-            .send_json(Method::PUT, "/v1/settings/shard-count", &request)
-            .await?;
-        print_line("The shard count applies to the epochs that `status` does not list yet.")?;
+        let message = "The shard count applies to the epochs that `status` does not list yet.";
+        changes.push(("shard-count", json!(request), message.into()));
     }
     if let Some(timeout) = arguments.drain_timeout {
         let timeout_s = timeout.as_secs();
-        let request = serde_json::json!({ "drain_timeout_s": timeout_s });
-        client
-            .send_json(Method::PUT, "/v1/settings/drain-timeout", &request)
-            .await?;
-        print_line(format_args!("The drain timeout is {timeout_s} s."))?;
+        let message = format!("The drain timeout is {timeout_s} s.");
+        changes.push((
+            "drain-timeout",
+            json!({ "drain_timeout_s": timeout_s }),
+            message,
+        ));
     }
+    let mut failures = Vec::new();
+    for (name, request, message) in changes {
+        let path = format!("/v1/settings/{name}");
+        match client.send_json(Method::PUT, &path, &request).await {
+            Ok(()) => print_line(message)?,
+            Err(error) => failures.push(format!("--{name}: {error:#}")),
+        }
+    }
+    ensure!(failures.is_empty(), "{}", failures.join("\n"));
     Ok(())
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use asterism_protocol::{Attribute, Metric};
 
 use crate::commands::{run_command, write_cluster_file};
-use crate::fixture::Fixture;
+use crate::fixture::{EPOCH, Fixture};
 
 #[tokio::test]
 async fn commands_name_each_version_and_what_it_still_shows() {
@@ -51,4 +51,17 @@ async fn commands_name_each_version_and_what_it_still_shows() {
         .await
         .unwrap_err();
     assert!(error.contains("the version m0 hides it"), "{error}");
+}
+
+#[tokio::test]
+async fn unhide_is_safe_to_repeat_but_refuses_a_mistyped_value() {
+    let fixture = Fixture::start_with(&["a"], 1, |_| {}).await.unwrap();
+    write_cluster_file(&fixture);
+    fixture.cluster.add_row(EPOCH, 0, &["linux"], (50, 50));
+    for (value, is_success) in [("linux", true), ("linus", false)] {
+        let arguments = ["rows", "unhide", "--metric", "usage", "--value", value];
+        let (stdout, stderr) = run_command(&fixture, &arguments.map(String::from)).await;
+        assert_eq!(stdout.is_some(), is_success, "{stderr}");
+    }
+    assert_eq!(fixture.cluster.commands.lock().len(), 2);
 }

@@ -14,6 +14,7 @@ mod claims;
 mod commands;
 mod hiding;
 mod model;
+mod settings;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
