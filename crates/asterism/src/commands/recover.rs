@@ -1,17 +1,19 @@
 //! `recover`: continues the groups that have lost their majority from the report log and their
 //! surviving replicas.
 
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use asterism_cluster_api::{CauseCode, ClusterStatus, NodeId, UNREAD_LOG_REJECTION};
+use asterism_deployment::get_response_status;
 use clap::Args;
-use reqwest::Method;
+use reqwest::{Method, StatusCode};
 
 use super::DirectoryArgument;
 use super::node::{disable_node_config, has_other_collector, parse_node_id};
 use crate::operator_client::OperatorClient;
-use crate::setup::recovery_key::read_recovery_key;
+use crate::setup::recovery_key::{read_former_keys, read_recovery_key};
 use crate::setup::remove_node_urls;
 use crate::terminal::print_line;
 
@@ -44,7 +46,9 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     if let Some(key) = read_recovery_key(&arguments.cluster.directory)? {
         request["recovery_key"] = serde_json::to_value(key)?;
     }
-    send_recovery(&client, &request).await?;
+    if let Err(error) = send_recovery(&client, &request).await {
+        retry_with_former_keys(&client, &arguments.cluster.directory, request, error).await?;
+    }
     print_line(
         "The metadata and every shard now have a majority. `asterism status` shows the progress of any rebuild.",
     )?;
@@ -72,6 +76,25 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         print_line(format_args!("{} {}", cause.message, cause.remedy))?;
     }
     Ok(())
+}
+
+/// Until a node has started with a new recovery key, only the replaced one opens the log.
+/// Returns `error`, that of the current key, if no other succeeds.
+async fn retry_with_former_keys(
+    client: &OperatorClient,
+    directory: &Path,
+    mut request: serde_json::Value,
+    error: anyhow::Error,
+) -> Result<()> {
+    if get_response_status(&error) == Some(StatusCode::UNPROCESSABLE_ENTITY) {
+        for key in read_former_keys(directory)? {
+            request["recovery_key"] = serde_json::to_value(key)?;
+            if send_recovery(client, &request).await.is_ok() {
+                return print_line("A former recovery key has opened the report log.");
+            }
+        }
+    }
+    Err(error)
 }
 
 /// Asks each node in turn while the cause of the refusal may be that node's own access to the log.

@@ -10,6 +10,8 @@ use super::config_file::set_config_value;
 use super::layout;
 use crate::files::{read_json_file, write_json_file};
 
+const FORMER_KEY_PREFIX: &str = "former-recovery-key-";
+
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct RecoveryKeyFile {
@@ -24,6 +26,19 @@ pub fn read_recovery_key(directory: &Path) -> Result<Option<RecoveryKey>> {
     }
     let file: RecoveryKeyFile = read_json_file(&path, layout::RECOVERY_KEY_FILE)?;
     Ok(Some(file.secret_key))
+}
+
+/// Returns the keys that `--replace-recovery-key` has replaced, unless the operator has deleted them.
+pub fn read_former_keys(directory: &Path) -> Result<Vec<RecoveryKey>> {
+    let mut keys = Vec::new();
+    for entry in std::fs::read_dir(directory)? {
+        let entry = entry?;
+        let name = entry.file_name().to_string_lossy().into_owned();
+        if name.starts_with(FORMER_KEY_PREFIX) && name.ends_with(".json") {
+            keys.push(read_json_file::<RecoveryKeyFile>(&entry.path(), &name)?.secret_key);
+        }
+    }
+    Ok(keys)
 }
 
 /// Creates the key if it is missing or `should_replace`, and gives each node its public key.
@@ -51,6 +66,6 @@ pub fn install_recovery_key(directory: &Path, should_replace: bool) -> Result<()
 /// Until a node has the new key, only `secret_key` opens the log.
 fn save_former_key(directory: &Path, secret_key: RecoveryKey) -> Result<()> {
     let prefix = hex::encode(&secret_key.derive_public_key().0[..4]);
-    let path = directory.join(format!("former-recovery-key-{prefix}.json"));
+    let path = directory.join(format!("{FORMER_KEY_PREFIX}{prefix}.json"));
     write_json_file(&path, &RecoveryKeyFile { secret_key })
 }

@@ -142,7 +142,13 @@ impl RecoveryCoordinator {
                 context.call_store(request, StoreContinuation::Recovery { run_id });
             }
             Ok(None) => match &loader.facts.snapshot {
-                Some(logged) if !logged.has_recipient(context.config.recovery_public_key) => {
+                // After a replacement of the key, the nodes may have one that the log lacks.
+                Some(logged)
+                    if !logged.has_recipient(context.config.recovery_public_key)
+                        && !(run.scope.recovery_key.as_ref()).is_some_and(|key| {
+                            logged.has_recipient(Some(key.derive_public_key()))
+                        }) =>
+                {
                     run.reject_command("the report log has another key than cluster.recovery_public_key, so it belongs to another cluster");
                 }
                 _ => {
