@@ -1,44 +1,11 @@
 """Sizes that the documents permit and the nodes cannot hold."""
 
-import signal
-
 import pytest
 
-from asterism_check.client.sealing import Domain, Metric
-from asterism_check.polling import wait_until
-
 from .conftest import DeploymentFactory
-from .expectation import check_promise, known_issue, poll_condition
+from .expectation import check_promise, known_issue
 
 pytestmark = [known_issue, pytest.mark.long]
-
-
-def test_known_issue_node_never_starts_with_over_64_mib_of_metadata(
-    create_deployment: DeploymentFactory,
-) -> None:
-    """Each retired definition has 3 MB."""
-    deployment = create_deployment()
-    cluster, path = deployment.cluster, deployment.directory / "version.toml"
-    deployment.start_servers()
-
-    def repeat_command(*arguments: str) -> None:
-        """A change of this size can time out."""
-        wait_until(lambda: deployment.run_command(*arguments).returncode == 0, f"{arguments} succeeds")
-
-    attributes = tuple((f"attribute_{index}", 64) for index in range(12))
-    domain = Domain(tuple(f"label-{index}-".ljust(56, "x") for index in range(4096)))
-    for version in range(25):
-        metric = Metric(f"catalog.v{version}", attributes, domains=(domain,) * len(attributes))
-        path.write_text(metric.format_toml())
-        repeat_command("metrics", "apply", str(path))
-        repeat_command("metrics", "retire", metric.name, "--yes")
-    node = deployment.nodes[3]
-    node.kill_process(signal.SIGTERM)
-    node.start_process()
-    url = f"{node.get_url('collector')}/healthz"
-    is_ready = poll_condition(lambda: cluster.endpoints.send_request(url).status == 200, 60)
-    cluster.check_no_crash()
-    check_promise(is_ready, "node 3 is not ready 60 s after its restart")
 
 
 def test_known_issue_shard_replicas_exceed_the_memory_budget(create_deployment: DeploymentFactory) -> None:

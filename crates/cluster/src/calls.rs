@@ -18,6 +18,7 @@ pub(crate) const CALL_TIMEOUT_MS: u64 = 5000;
 /// Retries end after this time, which covers an election.
 const RETRY_TIMEOUT_MS: u64 = 6000;
 const RETRY_DELAY_MS: u64 = 50;
+const MAX_METADATA_TIMEOUT_MS: u64 = 64 * CALL_TIMEOUT_MS;
 
 /// The component that gets a response, and what it needs to continue.
 pub(crate) enum Continuation {
@@ -86,6 +87,9 @@ pub(crate) struct CallTable {
     unrouted: Vec<(Request, Call)>,
     /// The failed calls, each with the time of its next attempt.
     delayed: Vec<(u64, Request, Call)>,
+    /// The timeout of the next fetch of the metadata, whose size has no fixed limit. It doubles with
+    /// each fetch that exceeds it, so that one succeeds on any link.
+    metadata_timeout_ms: u64,
 }
 
 struct Attempt {
@@ -103,6 +107,7 @@ impl CallTable {
             attempts: BTreeMap::new(),
             unrouted: Vec::new(),
             delayed: Vec::new(),
+            metadata_timeout_ms: CALL_TIMEOUT_MS,
         }
     }
 
@@ -134,6 +139,7 @@ impl CallTable {
             Continuation::Rebuild(RebuildCall::Input { .. }) => {
                 now_ms + RELAY_COMMIT_TIMEOUT.as_millis() as u64
             }
+            Continuation::MetadataSync { .. } => now_ms + self.metadata_timeout_ms,
             _ => now_ms + CALL_TIMEOUT_MS,
         };
         let attempt = Attempt {
@@ -167,9 +173,18 @@ impl CallTable {
         let attempts = (self.attempts).extract_if(.., |_, attempt| {
             now_ms >= attempt.deadline_ms || !is_up(attempt.target)
         });
-        attempts
-            .map(|(_, attempt)| (attempt.call, attempt.failure))
-            .collect()
+        let mut expired = Vec::new();
+        for (_, attempt) in attempts {
+            if matches!(attempt.call.continuation, Continuation::MetadataSync { .. })
+                && attempt.failure == Unavailable::Timeout
+                && is_up(attempt.target)
+            {
+                self.metadata_timeout_ms =
+                    MAX_METADATA_TIMEOUT_MS.min(2 * self.metadata_timeout_ms);
+            }
+            expired.push((attempt.call, attempt.failure));
+        }
+        expired
     }
 
     /// Returns who gets `response`, unless the call is repeated.
@@ -179,6 +194,11 @@ impl CallTable {
         response: &Response,
         now_ms: u64,
     ) -> Option<Continuation> {
+        if let (Continuation::MetadataSync { .. }, Response::Metadata(_)) =
+            (&call.continuation, response)
+        {
+            self.metadata_timeout_ms = CALL_TIMEOUT_MS.max(self.metadata_timeout_ms / 2);
+        }
         match (&call.retry, response) {
             (Some((request, deadline_ms)), Response::Failed(_)) if now_ms < *deadline_ms => {
                 self.delayed

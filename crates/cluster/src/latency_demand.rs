@@ -77,6 +77,7 @@ impl LatencyDemand {
             // The batches of relays and periodic health checks cause these.
             Request::ReadRevision
             | Request::ReadMetadata
+            | Request::ReadMetadataSuffix(_)
             | Request::ReadStatus
             | Request::CheckHistory(_)
             | Request::CommitRebuild(_)

@@ -3,11 +3,12 @@
 
 use std::sync::Arc;
 
-use asterism_cluster_api::{EpochVector, NodeId};
+use asterism_cluster_api::{EpochVector, NodeId, Unavailable};
+use asterism_storage::FormatVersion;
 
 use crate::calls::Continuation;
 use crate::context::{Context, Signal};
-use crate::message::Request;
+use crate::message::{Request, Response};
 use crate::metadata::Metadata;
 use crate::recovery::Generation;
 use crate::state_file::StateFile;
@@ -87,6 +88,26 @@ impl MetadataSync {
                 Continuation::MetadataSync { known_version },
             );
         }
+    }
+
+    /// Returns `request` for a node of `version`. A read of the metadata omits the known definitions.
+    pub fn narrow_request(&self, request: Request, version: FormatVersion) -> Request {
+        match (&request, self.metadata()) {
+            (Request::ReadMetadata, Some(known)) if version >= FormatVersion::V6 => {
+                Request::ReadMetadataSuffix(known.compute_metric_prefix())
+            }
+            _ => request,
+        }
+    }
+
+    /// Adds the definitions that [`Self::narrow_request`] has omitted, or fails if they are gone.
+    pub fn expand_response(&self, response: Response) -> Response {
+        let Response::MetadataSuffix(suffix) = response else {
+            return response;
+        };
+        (self.metadata())
+            .and_then(|known| suffix.restore_metrics(known))
+            .map_or(Response::Failed(Unavailable::NotReady), Response::Metadata)
     }
 
     /// The metadata of a successful read must have been adopted.

@@ -45,7 +45,7 @@ impl Versioned for Request {
     fn get_required_version(&self) -> FormatVersion {
         match self {
             Self::Execute(command) => command.get_required_version(),
-            Self::AwaitSnapshot(_) => FormatVersion::V6,
+            Self::AwaitSnapshot(_) | Self::ReadMetadataSuffix(_) => FormatVersion::V6,
             Self::CheckHistory(_) => FormatVersion::V5,
             Self::Intake { .. }
             | Self::ReadShard(
@@ -80,6 +80,7 @@ impl Versioned for Response {
             Self::Failed(Unavailable::ReportLog | Unavailable::UnloggedCommand) => {
                 FormatVersion::V6
             }
+            Self::MetadataSuffix(_) => FormatVersion::V6,
             Self::Replayed(_)
             | Self::Failed(Unavailable::Replaying(_))
             | Self::IntakeCommitted(..)

@@ -13,7 +13,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio_rustls::server::TlsStream;
 
 use crate::keepalive::Keepalive;
-use crate::{MAX_QUEUED_BYTES, TransportEvent, limit_duration, tls};
+use crate::{MAX_FRAME_BYTES, MAX_QUEUED_BYTES, TransportEvent, limit_duration, tls};
 
 const MAX_CONNECTION_COUNT: usize = 4096;
 /// Anyone can open these, so they must fit in the descriptors that the HTTP listeners leave. A new
@@ -107,12 +107,12 @@ async fn read_frame(
     keepalive: Keepalive,
 ) -> io::Result<Bytes> {
     let size_bytes = keepalive.limit_read(reader.read_u32()).await? as usize;
-    if size_bytes > MAX_QUEUED_BYTES {
+    if size_bytes > MAX_FRAME_BYTES {
         return Err(io::Error::other(format!(
-            "frame size is {size_bytes}, expected at most {MAX_QUEUED_BYTES}"
+            "frame size is {size_bytes}, expected at most {MAX_FRAME_BYTES}"
         )));
     }
-    let mut frame = Vec::with_capacity(size_bytes).limit(size_bytes);
+    let mut frame = Vec::with_capacity(size_bytes.min(MAX_QUEUED_BYTES)).limit(size_bytes);
     while frame.has_remaining_mut() {
         if limit_duration(reader.read_buf(&mut frame)).await? == 0 {
             return Err(io::ErrorKind::UnexpectedEof.into());

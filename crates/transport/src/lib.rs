@@ -25,8 +25,10 @@ use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
-/// The limit on one frame, and on the frames that wait for one connection.
+/// A connection takes no further frame while that much waits for it.
 pub const MAX_QUEUED_BYTES: usize = 64 << 20;
+/// The limit on one frame.
+pub const MAX_FRAME_BYTES: usize = 1 << 30;
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -153,8 +155,8 @@ impl Transport {
         }
     }
 
-    /// Queues the parts of a non-empty `frame`. Returns false if `peer` is unknown or its queue is
-    /// full.
+    /// Queues the parts of a non-empty `frame`. Returns false if `peer` is unknown, its queue is
+    /// full, or `frame` exceeds [`MAX_FRAME_BYTES`].
     pub fn send_frame(&self, peer: u16, class: TrafficClass, frame: Vec<Bytes>) -> bool {
         let mut peers = self.peers.lock();
         let Some(Peer {

@@ -2,18 +2,18 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter};
 use tokio::net::TcpStream;
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{Notify, mpsc};
 use tokio_rustls::client::TlsStream;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::keepalive::{Keepalive, configure_socket};
-use crate::{MAX_QUEUED_BYTES, TrafficClass, TransportEvent, limit_duration, tls};
+use crate::{MAX_FRAME_BYTES, MAX_QUEUED_BYTES, TrafficClass, TransportEvent, limit_duration, tls};
 
 const REDIAL_DELAY: Duration = Duration::from_millis(100);
 const WRITE_BUFFER_BYTES: usize = 64 << 10;
@@ -33,12 +33,26 @@ pub(crate) struct LinkSignals {
     probe_request: AtomicBool,
 }
 
-/// A frame with its share of the queue's capacity.
-type QueuedFrame = (Vec<Bytes>, OwnedSemaphorePermit);
+/// A frame that counts toward the size of its queue until it is dropped.
+struct QueuedFrame {
+    parts: Vec<Bytes>,
+    size_bytes: usize,
+    queued_bytes: Arc<AtomicUsize>,
+}
+
+impl Drop for QueuedFrame {
+    fn drop(&mut self) {
+        (self.queued_bytes).fetch_sub(self.size_bytes, Ordering::Relaxed);
+    }
+}
 
 pub(crate) struct Link {
+    peer: u16,
+    class: TrafficClass,
     queue: mpsc::UnboundedSender<QueuedFrame>,
-    capacity: Arc<Semaphore>,
+    queued_bytes: Arc<AtomicUsize>,
+    /// The number of frames that were dropped since the queue was last empty.
+    dropped_count: u64,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -99,17 +113,53 @@ impl Link {
             }
         });
         Self {
+            peer,
+            class,
             queue,
-            capacity: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
+            queued_bytes: Arc::default(),
+            dropped_count: 0,
             _task: AbortOnDropHandle::new(task),
         }
     }
 
-    pub fn queue_frame(&self, frame: Vec<Bytes>) -> bool {
-        let size_bytes =
-            u32::try_from(frame.iter().map(Bytes::len).sum::<usize>()).unwrap_or(u32::MAX);
-        let permit = self.capacity.clone().try_acquire_many_owned(size_bytes);
-        permit.is_ok_and(|permit| self.queue.send((frame, permit)).is_ok())
+    /// Whether a frame is taken does not depend on its size, so small frames starve no large one.
+    pub fn queue_frame(&mut self, parts: Vec<Bytes>) -> bool {
+        let (peer, class) = (self.peer, self.class);
+        let size_bytes = parts.iter().map(Bytes::len).sum();
+        if size_bytes > MAX_FRAME_BYTES {
+            tracing::error!(
+                peer,
+                size_bytes,
+                MAX_FRAME_BYTES,
+                "dropping a frame above the limit"
+            );
+            return false;
+        }
+        match self.queued_bytes.load(Ordering::Relaxed) {
+            0 => self.dropped_count = 0,
+            queued_bytes @ MAX_QUEUED_BYTES.. => {
+                self.dropped_count += 1;
+                if self.dropped_count.is_power_of_two() {
+                    let dropped_count = self.dropped_count;
+                    tracing::warn!(
+                        peer,
+                        ?class,
+                        queued_bytes,
+                        dropped_count,
+                        "dropping frames for a slow peer"
+                    );
+                }
+                return false;
+            }
+            _ => {}
+        }
+        self.queued_bytes.fetch_add(size_bytes, Ordering::Relaxed);
+        let frame = QueuedFrame {
+            parts,
+            size_bytes,
+            queued_bytes: self.queued_bytes.clone(),
+        };
+        self.queue.send(frame).is_ok()
     }
 }
 
@@ -147,15 +197,14 @@ async fn write_frames(
             limit_duration(writer.write_all(&MTU_PROBE)).await?;
         }
         // An empty frame is the keepalive.
-        let (frame, permit) = next.unzip();
-        let frame = frame.unwrap_or_default();
-        let size_bytes = permit.as_ref().map_or(0, OwnedSemaphorePermit::num_permits);
+        let size_bytes = next.as_ref().map_or(0, |frame| frame.size_bytes);
         limit_duration(writer.write_u32(size_bytes as u32)).await?;
-        for part in &frame {
+        for part in next.iter().flat_map(|frame| &frame.parts) {
             for chunk in part.chunks(WRITE_CHUNK_BYTES) {
                 limit_duration(writer.write_all(chunk)).await?;
             }
         }
+        drop(next);
         if frames.is_empty() {
             limit_duration(writer.flush()).await?;
         }

@@ -4,7 +4,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use asterism_transport::{
-    MAX_QUEUED_BYTES, TrafficClass, Transport, TransportEvent, TransportOptions, format_node_name,
+    MAX_FRAME_BYTES, MAX_QUEUED_BYTES, TrafficClass, Transport, TransportEvent, TransportOptions,
+    format_node_name,
 };
 use bytes::Bytes;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
@@ -72,7 +73,7 @@ async fn frames_arrive_in_order_until_the_peer_stops() {
     assert!(!sender.send_frame(
         2,
         TrafficClass::Bulk,
-        vec![vec![0; MAX_QUEUED_BYTES + 1].into()]
+        vec![vec![0; 1 << 20].into(); (MAX_FRAME_BYTES >> 20) + 1]
     ));
 
     let frames = [1, 70_000, 3, 5 << 20, 2].map(|size| {
@@ -94,6 +95,26 @@ async fn frames_arrive_in_order_until_the_peer_stops() {
         receive_event(&mut sender_events).await,
         TransportEvent::Disconnected { peer: 2 }
     ));
+}
+
+#[tokio::test]
+async fn frame_above_the_size_of_the_queue_arrives_behind_a_small_one() {
+    let (directory, authority) = (tempfile::tempdir().unwrap(), create_authority());
+    let (sender, _sender_events) =
+        start_transport(create_options(directory.path(), 1, &authority, &authority)).await;
+    let (receiver, mut events) =
+        start_transport(create_options(directory.path(), 2, &authority, &authority)).await;
+    sender.set_peers([(2, receiver.local_address().to_string())].into());
+    let send_frame =
+        |size_bytes| sender.send_frame(2, TrafficClass::Transfer, vec![vec![1; size_bytes].into()]);
+    let sizes = [1, MAX_QUEUED_BYTES + 1];
+    assert_eq!(sizes.map(send_frame), [true; 2]);
+    assert!(!send_frame(1), "the queue is full");
+    for size_bytes in sizes {
+        let event = receive_event(&mut events).await;
+        assert!(matches!(event, TransportEvent::Frame { frame, .. } if frame.len() == size_bytes));
+    }
+    assert!(send_frame(1));
 }
 
 #[cfg(target_os = "linux")]

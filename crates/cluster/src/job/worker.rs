@@ -12,7 +12,7 @@ use crate::inventory;
 use crate::layout;
 use crate::log::{EntryKind, StoredEntry};
 use crate::message::{Caller, Response};
-use crate::metadata::{Metadata, ResultId, ShardLoad};
+use crate::metadata::{Metadata, MetricPrefix, ResultId, ShardLoad};
 use crate::recovery::RecoveryResponse;
 use crate::stored::{WithPath, decode_replicated, encode_replicated};
 
@@ -41,6 +41,8 @@ pub(crate) enum ReadQuery {
     Shard(ShardQuery),
     /// The whole metadata, or the audit of a shard.
     State,
+    /// The metadata without these definitions, or all of it if it has others.
+    MetadataSuffix(MetricPrefix),
     Revision,
 }
 
@@ -297,6 +299,12 @@ impl Worker {
             (Machine::Metadata(metadata), ReadQuery::State) => {
                 metadata.clone().map(Response::Metadata)
             }
+            (Machine::Metadata(metadata), &ReadQuery::MetadataSuffix(prefix)) => {
+                (metadata.as_ref()).map(|metadata| match metadata.omit_metrics(prefix) {
+                    Some(suffix) => Response::MetadataSuffix(Box::new(suffix)),
+                    None => Response::Metadata(metadata.clone()),
+                })
+            }
             (Machine::Metadata(metadata), ReadQuery::Revision) => {
                 (metadata.as_ref()).map(|metadata| Response::Revision {
                     revision: metadata.get_revision(),
@@ -307,7 +315,7 @@ impl Worker {
                 RecoveryResponse::Audit(shard.create_audit()),
             ))),
             (Machine::Metadata(_), ReadQuery::Shard(_))
-            | (Machine::Shard(..), ReadQuery::Revision) => None,
+            | (Machine::Shard(..), ReadQuery::Revision | ReadQuery::MetadataSuffix(_)) => None,
         })
     }
 

@@ -23,11 +23,17 @@ use serde::{Deserialize, Serialize};
 use crate::checkpoint::Checkpoint;
 use crate::history::{CheckRequest, CheckResult, Dependencies};
 use crate::ids::{DiskId, LogId, LogPositions, RaftGroupId, ReplicaId};
-use crate::metadata::{LogChange, Loss, Metadata, NodeReport, RebuildChange, ResultId, Tombstone};
+use crate::metadata::{
+    LogChange, Loss, Metadata, MetadataSuffix, MetricPrefix, NodeReport, RebuildChange, ResultId,
+    Tombstone,
+};
 use crate::rebuild::{Assignment, ReplayInput, ReplayReport};
 use crate::recovery::{Generation, RecoveryRequest, RecoveryResponse};
 use crate::store_calls::StorePing;
 use crate::stored::encode_value;
+
+/// Larger metadata would delay the heartbeats behind it.
+const MAX_CONTROL_METADATA_BYTES: usize = 1 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Frame {
@@ -116,7 +122,7 @@ impl Frame {
                 ping.rollback = RollbackPing::default();
                 true
             }
-            Message::Request(_, Request::ReadMetadata) => true,
+            Message::Request(_, Request::ReadMetadata | Request::ReadMetadataSuffix(_)) => true,
             Message::Forward { .. } if is_forwarded => false,
             _ => !is_sender_removed,
         });
@@ -212,6 +218,11 @@ impl Message {
                 | Response::Chunk(_)
                 | Response::Recovery(_),
             ) => TrafficClass::Transfer,
+            Self::Response(_, Response::Metadata(_) | Response::MetadataSuffix(_))
+                if self.compute_size_bytes() > MAX_CONTROL_METADATA_BYTES =>
+            {
+                TrafficClass::Transfer
+            }
             Self::Forward {
                 is_control: false, ..
             } => TrafficClass::Bulk,
@@ -336,6 +347,8 @@ pub(crate) enum Request {
     CommitLog(Vec<(Epoch, LogChange)>),
     /// Asks the leader of the metadata group to answer once a snapshot has the facts of this version.
     AwaitSnapshot(u64),
+    /// Like `ReadMetadata`, for a caller that has these definitions.
+    ReadMetadataSuffix(MetricPrefix),
 }
 
 /// Send it with `Context::call_with_retries`, and repeat it for as long as the evidence remains.
@@ -370,6 +383,7 @@ pub(crate) enum Response {
     KeyPage(KeyFeedPage, Position),
     History(CheckResult),
     Replayed(ReplayReport),
+    MetadataSuffix(Box<MetadataSuffix>),
 }
 
 impl Response {

@@ -9,6 +9,7 @@ mod facts;
 mod gap_check;
 mod incidents;
 mod lost_history;
+mod metric_prefix;
 mod metrics;
 mod observation;
 mod placement;
@@ -39,6 +40,7 @@ pub(crate) use change::Change;
 pub(crate) use controller::plan_changes;
 pub(crate) use facts::{FactChange, MergeError, compute_fingerprint};
 pub(crate) use gap_check::{Gap, GapCheck, GapCheckState};
+pub(crate) use metric_prefix::{MetadataSuffix, MetricPrefix};
 pub(crate) use observation::{
     ClusterTime, GroupReport, HealthReport, NodeObservation, NodeReport, Observations,
 };

@@ -268,7 +268,7 @@ impl Node {
                     }
                 }
             }
-            Request::ReadMetadata => {
+            Request::ReadMetadata | Request::ReadMetadataSuffix(_) => {
                 let replica = replicas.wake_replica(RaftGroupId::Metadata)?;
                 // A node that has metadata has compared it with the report log before.
                 if self.sync.metadata().is_none()
@@ -276,7 +276,11 @@ impl Node {
                 {
                     return Err(Unavailable::NotReady);
                 }
-                replica.start_read(caller, ReadQuery::State)?
+                let query = match request {
+                    Request::ReadMetadataSuffix(prefix) => ReadQuery::MetadataSuffix(prefix),
+                    _ => ReadQuery::State,
+                };
+                replica.start_read(caller, query)?
             }
             Request::ReadRevision => replicas
                 .wake_replica(RaftGroupId::Metadata)?
@@ -427,6 +431,7 @@ impl Node {
 
     fn handle_response(&mut self, call: Call, response: Response) {
         let now_ms = self.context.now_ms();
+        let response = self.sync.expand_response(response);
         let Some(continuation) = self.context.calls.resolve_call(call, &response, now_ms) else {
             return;
         };
@@ -546,7 +551,11 @@ impl Node {
                 &self.results,
                 &request,
             ) {
-                Some(target) => context.start_attempt(target, request, call),
+                Some(target) => {
+                    let version = self.peers.get_version(target);
+                    let request = self.sync.narrow_request(request, version);
+                    context.start_attempt(target, request, call)
+                }
                 None => self.handle_response(call, Response::Failed(Unavailable::NoQuorum)),
             }
         }

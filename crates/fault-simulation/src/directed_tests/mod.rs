@@ -11,6 +11,7 @@ mod forced_closes;
 mod health;
 mod idle_epochs;
 mod known_issues;
+mod large_metadata;
 mod log_replay;
 mod log_streams;
 mod logged_commands;

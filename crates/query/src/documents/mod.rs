@@ -283,14 +283,35 @@ pub fn validate_definitions_size<'a>(
 ) -> Result<(), String> {
     /// Clients read 16 MiB. The difference is for concurrent registrations at other nodes.
     const MAX_SIZE_BYTES: usize = 12 << 20;
-    let json = serde_json::to_vec(&Vec::from_iter(metrics)).expect("a metric has a JSON form");
-    match json.len() {
+    match measure_definitions(metrics) {
         ..=MAX_SIZE_BYTES => Ok(()),
         size_bytes => Err(format!(
             "the definitions of the active metrics would have {size_bytes} bytes of JSON, expected \
              at most {MAX_SIZE_BYTES}, because clients download them; omit or retire some metrics"
         )),
     }
+}
+
+/// Fails if `metrics`, which include the retired ones, are too large for the nodes.
+pub fn validate_registered_size<'a>(
+    metrics: impl IntoIterator<Item = &'a Metric>,
+) -> Result<(), String> {
+    /// The metadata and each shard have all definitions, and a node receives them in one message.
+    const MAX_SIZE_BYTES: usize = 96 << 20;
+    match measure_definitions(metrics) {
+        ..=MAX_SIZE_BYTES => Ok(()),
+        size_bytes => Err(format!(
+            "the definitions of all metrics, retired ones included, would have {size_bytes} bytes \
+             of JSON, expected at most {MAX_SIZE_BYTES}; shorten the new ones' lists of values"
+        )),
+    }
+}
+
+/// Returns the size of the JSON array of `metrics`.
+fn measure_definitions<'a>(metrics: impl IntoIterator<Item = &'a Metric>) -> usize {
+    let encode_metric = |metric| serde_json::to_vec(metric).expect("a metric has a JSON form");
+    let sizes = (metrics.into_iter()).map(|metric| encode_metric(metric).len() + ",".len());
+    sizes.sum::<usize>() + 1
 }
 
 /// Every command of release 0.2 fails if `metrics` has a definition with buckets, so those

@@ -17,7 +17,7 @@ use super::parameters::{JsonBody, Parameters, Segments};
 use super::{ServiceState, Services};
 use crate::documents::{
     ConfirmTimeRequest, ExpireRequest, MetricList, ReplicationFactorRequest, ShardCountRequest,
-    validate_definitions_size,
+    validate_definitions_size, validate_registered_size,
 };
 use crate::error::QueryError;
 use crate::health::fetch_status;
@@ -48,7 +48,8 @@ pub async fn apply_metrics(
     let mut ids = BTreeSet::from_iter(view.metrics.iter().map(Metric::id));
     let new_metrics = Vec::from_iter(body.metrics.iter().filter(|metric| ids.insert(metric.id())));
     if !new_metrics.is_empty() {
-        validate_definitions_size(view.iterate_active_metrics().chain(new_metrics))
+        validate_definitions_size(view.iterate_active_metrics().chain(new_metrics.clone()))
+            .and_then(|()| validate_registered_size(view.metrics.iter().chain(new_metrics)))
             .map_err(|cause| build_problem(AdminError::Rejected(cause)))?;
     }
     if body.annotations.is_empty() {

@@ -392,6 +392,34 @@ async fn registration_keeps_the_active_definitions_below_the_response_limit_of_c
 }
 
 #[tokio::test]
+async fn registration_limits_the_size_of_the_retired_definitions_too() {
+    let labels = (0..4096).map(|index| format!("{index:056}"));
+    let attribute = Attribute {
+        max_bytes: 64,
+        ..Attribute::from_values("label", labels)
+    };
+    let create_metric =
+        |index| Metric::new(format!("m{index:05}"), 50, vec![attribute.clone()]).unwrap();
+    let fitting_count = (96 << 20) / (json!(create_metric(0)).to_string().len() + 1);
+    let fixture = Fixture::start().await;
+    fixture.cluster.update_view(|view| {
+        view.metrics = (1..fitting_count).map(create_metric).collect();
+        view.retired_metrics = (view.metrics.iter())
+            .map(|metric| (metric.id(), Epoch::new(0)))
+            .collect();
+    });
+    let apply_metrics = async |indexes: &[usize]| {
+        let metrics = Vec::from_iter(indexes.iter().copied().map(create_metric));
+        let request = fixture.build_request(Method::POST, "/v1/metrics");
+        let request = request.bearer_auth(ADMIN_TOKEN);
+        (request.json(&json!({"metrics": metrics})).send().await).unwrap()
+    };
+    assert_eq!(apply_metrics(&[0]).await.status(), 204);
+    let response = apply_metrics(&[0, fitting_count]).await;
+    assert_problem(response, 422, "retired ones included").await;
+}
+
+#[tokio::test]
 async fn node_that_has_missed_a_close_resolves_last_closed_to_no_earlier_epoch() {
     let fixture = Fixture::start().await;
     let cluster = &fixture.cluster;

@@ -39,8 +39,8 @@ async fn frames_of_a_modified_stream_stay_within_its_size() {
 #[tokio::test]
 async fn frame_above_the_limit_is_refused_by_its_size_field() {
     for (size_bytes, expected_kind) in [
-        (MAX_QUEUED_BYTES, io::ErrorKind::UnexpectedEof),
-        (MAX_QUEUED_BYTES + 1, io::ErrorKind::Other),
+        (MAX_FRAME_BYTES, io::ErrorKind::UnexpectedEof),
+        (MAX_FRAME_BYTES + 1, io::ErrorKind::Other),
     ] {
         let (_, error) = read_frames(&(size_bytes as u32).to_be_bytes()).await;
         assert_eq!(error.kind(), expected_kind);
