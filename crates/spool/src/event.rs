@@ -7,6 +7,7 @@ use asterism_protocol::append_to_batch;
 use bytes::Bytes;
 
 use crate::data::Pool;
+use crate::message::Ballot;
 use crate::{Job, JobOutput, PeerError, UploadFailure};
 
 /// The readings of a relay's two clocks.
@@ -91,6 +92,8 @@ pub struct PreparedUpload {
     pub(crate) source: u64,
     /// See [`RetryQuery::age_s`].
     pub(crate) age_s: Option<u32>,
+    /// That of the lookup which has found no earlier copy.
+    pub(crate) ballot: Ballot,
     pub(crate) envelope_count: u32,
     /// The envelopes, each with its length prefix.
     pub(crate) batch: Bytes,
@@ -113,6 +116,7 @@ impl PreparedUpload {
             receipt: upload.compute_receipt(),
             source,
             age_s: retry.map(|retry| retry.age_s),
+            ballot: 0,
             envelope_count: envelope_count as u32,
             batch: batch.into(),
         }

@@ -9,7 +9,10 @@ use serde::de::DeserializeOwned;
 use crate::data::directory::{create_file, load_files};
 use crate::data::segment::{SegmentReader, SkipPolicy, read_segment};
 use crate::data::{FileDecoder, FileId, Layout};
-use crate::message::{CommitNotice, PollResponse, Request, decode_message, encode_message};
+use crate::message::{
+    CommitNotice, FingerprintStatus, LookupExtension, PollResponse, RecoveredCommits, Request,
+    UploadStatus, decode_message, encode_message,
+};
 
 /// Loads and reads `input` as a spool file. It corrects the header's checksum first.
 pub fn check_file(input: &[u8]) {
@@ -59,6 +62,10 @@ pub fn check_message(input: &[u8]) {
     }
     check_type::<Request>(input);
     check_type::<PollResponse>(input);
+    check_type::<Option<FingerprintStatus>>(input);
+    check_type::<RecoveredCommits>(input);
+    check_type::<LookupExtension>(input);
+    check_type::<Vec<UploadStatus>>(input);
     check_type::<Vec<CommitNotice>>(input);
 }
 

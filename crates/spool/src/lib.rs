@@ -33,7 +33,7 @@ mod settings;
 mod state;
 mod window;
 
-pub use crate::data::{Job, JobOutput, PooledBuffer};
+pub use crate::data::{Job, JobOutput, JournalObserver, PooledBuffer};
 pub use crate::driver::{Environment, Spool};
 pub use crate::error::{PeerError, Refusal, UploadFailure};
 pub use crate::event::{Action, Event, Now, PreparedUpload};

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::PeerError;
 use crate::data::mix::Recipe;
+use crate::data::receipts::Fingerprint;
 use crate::data::{FileId, FilePrefix};
 
 /// Limit on a request: a segment that was nearly complete, with a journal that exceeded its size.
@@ -54,10 +55,103 @@ pub(crate) enum Operation {
     BuildSegment { id: FileId, recipe: Recipe },
     /// Like [`Self::Poll`]. The answer has [`ListChanges`] instead of its `files`, or is [`NEEDS_LIST`].
     PollChanges(FileChanges),
-    /// Asks any relay for a [`ReceiptStatus`] of each upload.
+    /// Asks any relay for a [`ReceiptStatus`] of each upload. With a [`LookupExtension`] as the file bytes,
+    /// a message with an [`UploadStatus`] of each follows, except from release 0.4.0-dev.
     LookUpReceipts(Vec<ReceiptQuery>),
     /// Asks for the `Option<u32>` of envelopes in a file that is too damaged to show them.
     CountEnvelopes { id: FileId, size_bytes: u64 },
+    /// Like [`Self::AppendJournal`], for a receiver that sends a [`FingerprintStatus`].
+    AppendCommits {
+        prefix: FilePrefix,
+        offset: u64,
+        uploads: AppendedUploads,
+    },
+    /// Asks for [`RecoveredCommits`], and ends the appends of the sender's earlier processes.
+    RecoverCommits { process_id: u64 },
+}
+
+/// Orders the lookups of an upload. A first attempt has 0.
+pub(crate) type Ballot = u64;
+
+/// The uploads in the file bytes of an append.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AppendedUploads {
+    /// The sender's own, and the last [`FingerprintStatus::sender_process_id`] that it has received.
+    pub process_ids: [u64; 2],
+    pub commits: Vec<CommitUploads>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct CommitUploads {
+    /// The number of envelopes in the journal after this commit.
+    pub envelope_count: u32,
+    pub uploads: Vec<(Fingerprint, Ballot)>,
+    /// Whether no denial applies: it has the long delay, or the other successor has stored it.
+    pub is_unconditional: bool,
+}
+
+/// A commit that one relay has sent to another.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct SharedCommit {
+    pub prefix: FilePrefix,
+    pub fingerprints: Vec<Fingerprint>,
+    /// Whether the relay that has this entry wrote the commit. Otherwise it has stored a copy.
+    pub is_writer: bool,
+    /// Whether the writer has given the receipts.
+    pub is_confirmed: bool,
+}
+
+/// What a relay keeps in memory for a neighbor that restarts.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct RecoveredCommits {
+    pub commits: Vec<SharedCommit>,
+    /// The neighbor's last one. `None` if `commits` may lack any that it had not saved.
+    pub coverage: Option<Coverage>,
+}
+
+/// The period of which a relay knows all its uploads and copies. The times are in milliseconds. A message
+/// has them relative to its sender's present.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Coverage {
+    pub start_ms: i64,
+    /// When a relay was last removed. Any earlier removal precedes `start_ms`.
+    pub removal_ms: i64,
+    /// A hash of its disk ID and of the names of its neighbors.
+    pub context_hash: u32,
+}
+
+/// The part of a poll's answer that release 0.4.0-dev ignores and does not send.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct FingerprintStatus {
+    /// That of the sender's last [`Operation::RecoverCommits`].
+    pub sender_process_id: u64,
+    /// Whether it has saved all fingerprints but those of the last seconds.
+    pub is_saved: bool,
+    /// `None` until it has recovered the commits of its earlier processes.
+    pub coverage: Option<Coverage>,
+    /// Its recent commits for which it has given the receipts.
+    pub confirmed_prefixes: Vec<FilePrefix>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LookupExtension {
+    pub ballot: Ballot,
+    /// One for each [`ReceiptQuery`].
+    pub epochs: Vec<Epoch>,
+}
+
+/// What a relay knows of an upload. The default says nothing.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct UploadStatus {
+    pub is_confirmed: bool,
+    /// It has stored a copy, which it or the writer delivers.
+    pub is_copied: bool,
+    /// It has not sent the upload to a successor, and will not without a lookup of its own.
+    pub denies_write: bool,
+    /// It has stored no copy, and durably refuses one with a lower ballot.
+    pub denies_copy: bool,
+    /// A relay was removed after the first attempt.
+    pub follows_removal: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -67,7 +161,7 @@ pub(crate) struct ReceiptQuery {
     pub age_ms: Option<u64>,
 }
 
-/// What a relay knows of an upload. The highest answer of all relays counts.
+/// The form of an [`UploadStatus`] in release 0.4.0-dev.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum ReceiptStatus {
     /// It has not stored the upload, and will not without a lookup of its own.
@@ -93,7 +187,7 @@ pub(crate) struct CommitNotice {
 }
 
 /// A message with a list of [`CommitNotice`] follows it, then a [`PollExtension`], and then its
-/// [`PollExtension::cluster_id`].
+/// [`PollExtension::cluster_id`] and [`PollExtension::fingerprints`].
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PollResponse {
     pub status: PeerStatus,
@@ -116,6 +210,9 @@ pub(crate) struct PollExtension {
     /// The cluster that its spool belongs to. Release 0.4.0-dev ignores it and does not send it.
     #[serde(skip)]
     pub cluster_id: Option<u64>,
+    /// `None` from release 0.4.0-dev.
+    #[serde(skip)]
+    pub fingerprints: Option<FingerprintStatus>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -176,6 +273,7 @@ pub(crate) fn encode_poll_response(
         encode_message(&notices),
         encode_message(extension),
         encode_message(&extension.cluster_id),
+        encode_message(&extension.fingerprints),
     ];
     messages.concat().into()
 }
@@ -185,11 +283,14 @@ pub(crate) fn decode_poll_response(
 ) -> Option<(PollResponse, Vec<CommitNotice>, Option<PollExtension>)> {
     let (response, rest) = decode_message(bytes).ok()?;
     let (notices, rest) = decode_message(&rest).ok()?;
-    let extension = decode_message(&rest)
-        .ok()
-        .map(|(extension, rest)| PollExtension {
-            cluster_id: decode_message(&rest).ok().and_then(|(id, _)| id),
+    let extension = decode_message(&rest).ok().map(|(extension, rest)| {
+        let (cluster_id, rest) = decode_message(&rest).unwrap_or_default();
+        let (fingerprints, _) = decode_message(&rest).unwrap_or_default();
+        PollExtension {
+            cluster_id,
+            fingerprints,
             ..extension
-        });
+        }
+    });
     Some((response, notices, extension))
 }

@@ -131,8 +131,7 @@ fn value_appears_within_ten_minutes_although_relays_restart_and_fail() {
 }
 
 #[test]
-#[should_panic(expected = "confirmed reports still wait after fault 0")]
-fn known_issue_retries_are_late_after_the_failure_of_one_relay() {
+fn retries_are_delivered_within_ten_minutes_of_the_failure_of_one_relay() {
     let faults: [fn(&mut Simulation); 3] = [
         |simulation| simulation.cut_relay_power(RELAYS[0], 20 * MINUTE_MS),
         |simulation| simulation.cut_relay_power(RELAYS[0], 1000),

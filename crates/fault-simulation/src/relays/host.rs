@@ -16,7 +16,7 @@ use rand::RngExt;
 
 use super::gateways::Gateways;
 use super::network::Responder;
-use super::{Address, RelayId};
+use super::{Address, RelayId, Relays};
 use crate::simulation::{Host, Simulation};
 
 const RESTART_DELAY_MS: u64 = 500;
@@ -290,7 +290,17 @@ impl Simulation {
         );
         let [start_delay_ms, end_delay_ms] = [(); 2].map(|()| self.rng.random_range(0..=limit_ms));
         let run_job = move |simulation: &mut Self| {
-            let event = Event::JobCompleted(job.execute(&simulation.relays.hosts[&id].disk));
+            let Relays {
+                hosts, journals, ..
+            } = &mut simulation.relays;
+            let output = job.execute(&hosts[&id].disk);
+            journals.observe_job(&output, &hosts[&id].disk);
+            assert_eq!(
+                journals.duplicate_count(),
+                0,
+                "{id} stores a second copy of an upload with the normal delay"
+            );
+            let event = Event::JobCompleted(output);
             let complete_job = move |simulation: &mut Self| simulation.drive_spool(id, event);
             simulation.schedule_at(address, end_delay_ms, Box::new(complete_job));
         };

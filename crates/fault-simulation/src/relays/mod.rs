@@ -15,6 +15,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use asterism_protocol::Epoch;
+use asterism_spool::JournalObserver;
 
 use self::browsers::Browsers;
 use self::faults::RelayFaults;
@@ -46,6 +47,7 @@ pub(crate) struct Relays {
     pub links: Links,
     pub browsers: Browsers,
     pub ledger: Ledger,
+    journals: JournalObserver,
     /// An epoch whose batches every collector answers with 503.
     pub unavailable_epoch: Option<Epoch>,
     pub faults: RelayFaults,

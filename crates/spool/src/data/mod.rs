@@ -7,6 +7,7 @@ pub(crate) mod directory;
 mod format;
 pub(crate) mod journal;
 pub(crate) mod mix;
+mod observer;
 pub(crate) mod receipts;
 pub(crate) mod record;
 mod replication_output;
@@ -25,6 +26,7 @@ pub(crate) use self::buffer_pool::free_stale_buffers;
 pub(crate) use self::format::{
     FileDecoder, FileId, FilePrefix, FileRange, Header, Layout, Pool, ReadError,
 };
+pub use self::observer::JournalObserver;
 pub(crate) use self::replication_output::ReplicationOutput;
 
 /// Work that blocks on the disk, or takes milliseconds of CPU time.
@@ -70,7 +72,9 @@ pub(crate) enum Output {
         sizes: Vec<(FileId, io::Result<u64>)>,
         /// The closed epochs whose receipts are removed.
         erased_epochs: BTreeSet<Epoch>,
+        are_receipts_saved: bool,
         available_bytes: u64,
     },
+    DenialsSaved(io::Result<()>),
     RecordSaved(io::Result<Box<record::Record>>),
 }

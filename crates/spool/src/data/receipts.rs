@@ -1,4 +1,4 @@
-//! One file per hour and epoch with the fingerprints of the confirmed receipts.
+//! One file per hour, epoch and [`ReceiptKind`] with the fingerprints of uploads.
 //!
 //! The files have no checksum: a damaged fingerprint matches no upload, so it costs only a duplicate.
 
@@ -15,23 +15,55 @@ pub(crate) const LIFETIME_HOURS: u8 = 48;
 pub(crate) const HOUR_MS: u64 = 3_600_000;
 /// Its suffix is the format version.
 const DIRECTORY: &str = "receipts-v1";
+/// An empty file, which exists once all neighbors have run a release that sends fingerprints.
+const UPGRADE_MARKER: &str = "peers-send-fingerprints";
 
 /// The first bytes of a receipt.
 pub(crate) type Fingerprint = [u8; 9];
 
-/// A file with the name `HOUR-EPOCH`. Release 0.3 wrote one file `HOUR` for all epochs.
+/// What a relay knows of an upload. One upload can have several kinds.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum ReceiptKind {
+    /// Some relay has given its receipt.
+    Confirmed,
+    /// This relay has stored it for a peer, which has not told of a receipt.
+    Copied,
+    /// This relay has sent it to a successor, and has given no receipt.
+    Offered,
+    /// This relay has told a lookup that it does not have it.
+    Denied,
+}
+
+impl ReceiptKind {
+    const ALL: [Self; 4] = [Self::Confirmed, Self::Copied, Self::Offered, Self::Denied];
+
+    fn get_suffix(self) -> &'static str {
+        match self {
+            Self::Confirmed => "",
+            Self::Copied => "-copied",
+            Self::Offered => "-offered",
+            Self::Denied => "-denied",
+        }
+    }
+}
+
+/// A file with the name `HOUR-EPOCH` and the suffix of its kind. Release 0.3 wrote one file `HOUR` for
+/// all epochs.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct ReceiptFile {
     /// Since the start of Unix time.
     pub hour: u64,
     pub epoch: Option<Epoch>,
+    pub kind: ReceiptKind,
 }
 
 /// The changes that one job makes to the files.
+#[derive(Default)]
 pub(crate) struct ReceiptUpdate {
     pub hour: u64,
-    pub fingerprints: BTreeMap<Epoch, Vec<Fingerprint>>,
+    pub fingerprints: BTreeMap<(ReceiptKind, Epoch), Vec<Fingerprint>>,
     pub closed_epochs: BTreeSet<Epoch>,
+    pub creates_upgrade_marker: bool,
 }
 
 impl ReceiptFile {
@@ -55,7 +87,10 @@ impl ReceiptFile {
 
     fn append_fingerprints(self, disk: &dyn Disk, fingerprints: &[Fingerprint]) -> io::Result<()> {
         let directory = Path::new(DIRECTORY);
-        let file = disk.open_file(&self.to_path()).or_else(|_| {
+        let file = disk.open_file(&self.to_path()).or_else(|error| {
+            if error.kind() != io::ErrorKind::NotFound {
+                return Err(error);
+            }
             disk.create_directory(directory)?;
             let file = disk.create_file(&self.to_path())?;
             disk.sync_directory(directory).map(|()| file)
@@ -68,8 +103,12 @@ impl ReceiptFile {
     }
 
     fn parse(name: &str) -> Option<Self> {
+        let mut kinds = ReceiptKind::ALL.into_iter().rev();
+        let (kind, name) =
+            kinds.find_map(|kind| Some((kind, name.strip_suffix(kind.get_suffix())?)))?;
         let mut numbers = name.splitn(2, '-');
         Some(Self {
+            kind,
             hour: numbers.next()?.parse().ok()?,
             epoch: numbers
                 .next()
@@ -82,18 +121,27 @@ impl ReceiptFile {
 
     fn to_path(self) -> PathBuf {
         Path::new(DIRECTORY).join(match self.epoch {
-            Some(epoch) => format!("{}-{epoch}", self.hour),
+            Some(epoch) => format!("{}-{epoch}{}", self.hour, self.kind.get_suffix()),
             None => self.hour.to_string(),
         })
     }
 }
 
+pub(crate) fn has_upgrade_marker(disk: &dyn Disk) -> bool {
+    disk.open_file(Path::new(UPGRADE_MARKER)).is_ok()
+}
+
 impl ReceiptUpdate {
     pub fn append_fingerprints(&self, disk: &dyn Disk) -> io::Result<()> {
-        (self.fingerprints.iter()).try_for_each(|(&epoch, fingerprints)| {
+        for (&(kind, epoch), fingerprints) in &self.fingerprints {
             let (hour, epoch) = (self.hour, Some(epoch));
-            ReceiptFile { hour, epoch }.append_fingerprints(disk, fingerprints)
-        })
+            ReceiptFile { hour, epoch, kind }.append_fingerprints(disk, fingerprints)?;
+        }
+        if self.creates_upgrade_marker {
+            disk.create_file(Path::new(UPGRADE_MARKER))?;
+            disk.sync_directory(Path::new(""))?;
+        }
+        Ok(())
     }
 
     /// Removes the expired files, and durably those of `closed_epochs`.

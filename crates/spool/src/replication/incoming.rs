@@ -2,6 +2,9 @@
 //!
 //! A writer has many commits in flight, which arrive in any order and possibly twice. Each waits here
 //! until the bytes before it are durable, and those that have arrived meanwhile share one write.
+//!
+//! The start of that write decides whether the commit exists: it is refused if this relay has denied one of
+//! its uploads to a later lookup, and otherwise its uploads are known to all later lookups.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -13,9 +16,10 @@ use super::copies::{Answer, create_conflict, finish_write};
 use super::journal::COMMIT_TIMEOUT_MS;
 use crate::data::journal::{append_journal, decrypt_commits};
 use crate::data::{Batches, FileDecoder, FileId, FilePrefix, ReplicationOutput};
-use crate::message::encode_message;
+use crate::message::{AppendedUploads, CommitUploads, encode_message};
 use crate::state::context::Context;
 use crate::state::files::FileState;
+use crate::state::{denials, shared_commits};
 use crate::{Action, Refusal};
 
 /// Limit on the pages that wait, and on those whose plaintext is kept after their write.
@@ -45,8 +49,11 @@ struct Plaintext {
     size_bytes: usize,
 }
 
-struct Append {
+pub(super) struct Append {
+    /// `None` from release 0.4.0-dev and earlier.
+    pub uploads: Option<AppendedUploads>,
     request_id: u64,
+    sender_index: usize,
     prefix: FilePrefix,
     offset: u64,
     pages: Bytes,
@@ -54,21 +61,15 @@ struct Append {
 }
 
 impl IncomingJournals {
-    /// Answers once the journal has `pages` at `offset`, and so holds `prefix`.
-    pub fn receive_commits(
-        &mut self,
-        context: &mut Context,
-        request_id: u64,
-        prefix: FilePrefix,
-        offset: u64,
-        pages: Bytes,
-    ) -> Answer {
+    /// Answers once the journal has the pages of `append` at their offset, and so holds its prefix.
+    pub fn receive_commits(&mut self, context: &mut Context, append: Append) -> Answer {
+        let (prefix, offset) = (append.prefix, append.offset);
         let appends = self.journals.values().flat_map(|journal| &journal.appends);
         if appends.map(|append| append.pages.len()).sum::<usize>() > MAX_MEMORY_BYTES {
             return Err(Refusal::Overloaded.into());
         }
         if offset == 0 && context.files.get(prefix.id).is_none() {
-            let decoder = Arc::new(FileDecoder::open(&*pages)?);
+            let decoder = Arc::new(FileDecoder::open(&*append.pages)?);
             context.add_file(prefix.id, decoder.header.clone(), FileState::Open);
             self.journals.entry(prefix.id).or_default().plaintext = Some(Plaintext {
                 decoder,
@@ -76,20 +77,10 @@ impl IncomingJournals {
                 size_bytes: 0,
             });
         }
-        let (journal, received_ms) = (
-            self.journals.entry(prefix.id).or_default(),
-            context.now_ms(),
-        );
+        let journal = self.journals.entry(prefix.id).or_default();
         let index = (journal.appends).partition_point(|append| append.offset <= offset);
-        let append = Append {
-            request_id,
-            prefix,
-            offset,
-            pages,
-            received_ms,
-        };
+        journal.received_ms = append.received_ms;
         journal.appends.insert(index, append);
-        journal.received_ms = received_ms;
         journal.advance_appends(context, prefix.id);
         Ok(None)
     }
@@ -163,13 +154,21 @@ impl IncomingJournal {
             return;
         }
         let (mut parts, mut end_offset, mut last_prefix) = (Vec::new(), size_bytes, None);
-        for append in &self.appends {
+        let mut envelope_count = context.files[id].envelope_count;
+        self.appends.retain(|append| {
             // After a lost response, the sender repeats pages that are stored.
-            if (append.offset..append.get_end_offset()).contains(&end_offset) {
-                parts.push(append.pages.slice((end_offset - append.offset) as usize..));
-                (end_offset, last_prefix) = (append.get_end_offset(), Some(append.prefix));
+            if !(append.offset..append.get_end_offset()).contains(&end_offset) {
+                return true;
             }
-        }
+            if !append.try_accept_uploads(context, envelope_count) {
+                answer_append(context, append, false);
+                return false;
+            }
+            parts.push(append.pages.slice((end_offset - append.offset) as usize..));
+            (end_offset, last_prefix) = (append.get_end_offset(), Some(append.prefix));
+            envelope_count = append.prefix.envelope_count;
+            true
+        });
         if let Some(prefix) = last_prefix {
             context.files[id].is_locked = true;
             let decoder = (self.plaintext.as_ref()).map(|plaintext| plaintext.decoder.clone());
@@ -184,6 +183,54 @@ impl IncomingJournal {
 }
 
 impl Append {
+    pub fn new(
+        context: &Context,
+        request_id: u64,
+        sender_index: usize,
+        prefix: FilePrefix,
+        offset: u64,
+        pages: Bytes,
+    ) -> Self {
+        Self {
+            uploads: None,
+            request_id,
+            sender_index,
+            prefix,
+            offset,
+            pages,
+            received_ms: context.now_ms(),
+        }
+    }
+
+    /// Records the uploads after the journal's first `stored_count` envelopes, unless it must refuse any.
+    fn try_accept_uploads(&self, context: &mut Context, stored_count: u32) -> bool {
+        let Some(uploads) = &self.uploads else {
+            return shared_commits::try_accept_unnamed_uploads(context, self.sender_index);
+        };
+        let commits =
+            (uploads.commits.iter()).filter(|commit| commit.envelope_count > stored_count);
+        let is_denied = |commit: &CommitUploads| {
+            !commit.is_unconditional
+                && (commit.uploads.iter())
+                    .any(|&(fingerprint, ballot)| denials::is_denied(context, fingerprint, ballot))
+        };
+        if (context.shared_commits).is_fenced(self.sender_index, uploads.process_ids)
+            || commits.clone().any(is_denied)
+        {
+            return false;
+        }
+        for commit in commits {
+            shared_commits::record_commit(
+                context,
+                self.sender_index,
+                self.prefix.id,
+                commit,
+                false,
+            );
+        }
+        true
+    }
+
     fn get_end_offset(&self) -> u64 {
         self.offset.saturating_add(self.pages.len() as u64)
     }

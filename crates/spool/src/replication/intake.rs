@@ -10,8 +10,11 @@ use super::journal::{COMMIT_TIMEOUT_MS, Commit, Journal};
 use super::links::{COMMIT_ROUND_TRIP_COUNT, Links};
 use super::mixer::Mixer;
 use super::shedding::LoadShedder;
+use crate::data::receipts::ReceiptKind;
 use crate::data::{FileId, Pool};
 use crate::state::context::Context;
+use crate::state::receipts::truncate_receipt;
+use crate::state::shared_commits;
 use crate::{Action, Now, PreparedUpload, Refusal, UploadFailure};
 
 const MIN_COMMIT_INTERVAL_MS: i64 = 15;
@@ -136,7 +139,7 @@ impl Intake {
         for (&pool, writer) in &mut self.writers {
             for journal in &mut writer.journals {
                 while let Some((commit, result)) = journal.poll_commit(context, links) {
-                    let duration_ms = now_ms - commit.start_ms;
+                    let duration_ms = commit.measure_duration_ms(now_ms);
                     // An early failure says nothing about the link.
                     if !journal.is_bypassed() && (result.is_ok() || duration_ms > FLIGHT_TARGET_MS)
                     {
@@ -240,9 +243,14 @@ impl Writer {
         let (now_ms, Some(&(_, arrival_ms))) = (context.now_ms(), self.queue.front()) else {
             return;
         };
-        let earlier_bytes = self.iterate_commits().map(|commit| commit.size_bytes).sum();
+        let journals = self
+            .journals
+            .iter()
+            .filter(|journal| !journal.is_bypassed());
+        let commits = journals.flat_map(Journal::iterate_uncopied_commits);
+        let earlier_bytes = commits.map(|commit| commit.size_bytes).sum();
         let free_bytes = window_bytes.saturating_sub(earlier_bytes);
-        if (self.journals.iter()).any(|journal| journal.blocks_next_commit(links, now_ms))
+        if (self.journals.iter()).any(|journal| journal.blocks_next_commit(context, links))
             || free_bytes < self.queued_bytes.min(window_bytes / 2)
         {
             return;
@@ -291,7 +299,13 @@ impl Requests {
                 context.receipts.insert(upload.pool.epoch, upload.receipt);
                 self.stored_envelope_total += u64::from(upload.envelope_count);
             } else if result == Err(UploadFailure::Unknown) {
-                (context.receipts).record_unknown_outcome(upload.receipt, context.now_ms());
+                let (epoch, fingerprint) = (upload.pool.epoch, truncate_receipt(upload.receipt));
+                shared_commits::record_fingerprints(
+                    context,
+                    ReceiptKind::Offered,
+                    epoch,
+                    &[fingerprint],
+                );
             }
             let result = result.map(|()| upload.receipt);
             let ids = self.waiters.remove(&upload.receipt).into_iter().flatten();

@@ -2,6 +2,10 @@
 //!
 //! A commit starts without waiting for the successor's answer to the previous one. Commits end in their
 //! order, and the first failure ends all later ones and the journal, so the confirmed ones are a prefix.
+//!
+//! A commit is written here only after a successor has stored it. So no disk has an upload that a successor
+//! has refused, or of which only its writer knows. Every stored commit is delivered, even if it has failed,
+//! because the [lookup](crate::lookup) relies on that for the upload's retry.
 
 use std::collections::VecDeque;
 use std::io;
@@ -14,8 +18,10 @@ use super::mixer::Mixer;
 use super::successors::{AppendCall, Part, Successors};
 use crate::data::journal::{JournalEncoder, append_journal};
 use crate::data::{Batches, FileId, FilePrefix, Pool, ReplicationOutput};
+use crate::message::CommitUploads;
 use crate::state::context::Context;
 use crate::state::files::FileState;
+use crate::state::receipts::truncate_receipt;
 use crate::window::Window;
 use crate::{PreparedUpload, UploadFailure};
 
@@ -28,7 +34,6 @@ pub(super) struct Journal {
     /// Like `batches`, it also covers the uploads of failed commits.
     prefix: FilePrefix,
     batches: Batches,
-    confirmed_envelope_count: u32,
     encoder: JournalEncoder,
     /// One for each commit, for a successor that has to catch up.
     parts: Vec<Part>,
@@ -37,6 +42,8 @@ pub(super) struct Journal {
     successors: Successors,
     /// The number of leading parts that are durable here.
     written_part_count: usize,
+    /// The same after the last write has succeeded.
+    writing_part_count: usize,
     /// That of the last write.
     local_write: WriteState,
     has_failed_commit: bool,
@@ -51,7 +58,9 @@ pub(super) struct Commit {
     pub uploads: Vec<PreparedUpload>,
     /// When the first of `uploads` arrived.
     pub arrival_ms: i64,
-    pub start_ms: i64,
+    start_ms: i64,
+    /// When a successor had stored it.
+    copied_ms: Option<i64>,
     pub size_bytes: usize,
     /// The size of all commits of the pool that had not ended at its start, its own included.
     pub flight_bytes: usize,
@@ -72,6 +81,14 @@ enum WriteState {
     Failed,
 }
 
+impl Commit {
+    /// Returns how long the slower of its two writes has taken, the successor's with its transfer.
+    pub fn measure_duration_ms(&self, now_ms: i64) -> i64 {
+        let copied_ms = self.copied_ms.unwrap_or(now_ms);
+        (copied_ms - self.start_ms).max(now_ms - copied_ms)
+    }
+}
+
 impl Journal {
     pub fn new(context: &mut Context, pool: Pool) -> Self {
         let (settings, now_ms) = (&context.settings, context.now_ms());
@@ -86,12 +103,12 @@ impl Journal {
                 envelope_count: 0,
             },
             batches: Batches::default(),
-            confirmed_envelope_count: 0,
             encoder,
             parts: Vec::new(),
             commits: VecDeque::new(),
             successors: Successors::new(context),
             written_part_count: 0,
+            writing_part_count: 0,
             local_write: WriteState::Succeeded,
             has_failed_commit: false,
             is_bypassed: false,
@@ -111,18 +128,32 @@ impl Journal {
         &self.commits
     }
 
+    /// Returns the commits that no successor has stored yet.
+    pub fn iterate_uncopied_commits(&self) -> impl Iterator<Item = &Commit> {
+        (self.commits.iter()).filter(|commit| commit.copied_ms.is_none())
+    }
+
     /// Returns whether its commits say nothing about the link of the next ones.
     pub fn is_bypassed(&self) -> bool {
         self.is_bypassed
     }
 
     /// If an overdue commit fails, so do all later ones. A waiting upload can still be refused.
-    pub fn blocks_next_commit(&self, links: &Links, now_ms: i64) -> bool {
-        let is_overdue = self.commits.front().is_some_and(|commit| {
-            now_ms - commit.start_ms.max(links.get_last_commit_end_ms()) >= commit.overdue_age_ms
-        });
+    pub fn blocks_next_commit(&self, context: &Context, links: &Links) -> bool {
+        let now_ms = context.now_ms();
+        let is_overdue = self
+            .iterate_uncopied_commits()
+            .next()
+            .is_some_and(|commit| {
+                now_ms - commit.start_ms.max(links.get_last_commit_end_ms())
+                    >= commit.overdue_age_ms
+            });
         let is_pipelined = self.commits.iter().all(|commit| commit.allows_next_commit);
-        self.is_writing() || (!self.is_bypassed && (is_overdue || !is_pipelined))
+        // The successor stores the next commits meanwhile, and would deliver them if this write hangs.
+        let may_hang = self.is_writing()
+            && self.parts.len() > self.writing_part_count
+            && !context.disk.is_slow();
+        may_hang || (!self.is_bypassed && (is_overdue || !is_pipelined))
     }
 
     fn is_writing(&self) -> bool {
@@ -151,8 +182,8 @@ impl Journal {
         })
     }
 
-    /// Starts the commits of `uploads`, which share one local write. `earlier_bytes` is the size of the
-    /// pool's commits that have not ended.
+    /// Starts the commits of `uploads`. `earlier_bytes` is the size of the pool's commits that have not
+    /// ended.
     pub fn start_commits(
         &mut self,
         context: &mut Context,
@@ -161,11 +192,7 @@ impl Journal {
         arrival_ms: i64,
         earlier_bytes: usize,
     ) {
-        assert!(
-            !self.is_writing(),
-            "only the last write of a journal may be torn"
-        );
-        let (first_index, offset) = (self.parts.len(), self.encoder.size_bytes());
+        let offset = self.encoder.size_bytes();
         let mut successors =
             (context.peers.successors().iter()).map(|&index| &context.peers[index]);
         let may_split = successors.all(|peer| peer.extension.is_some() || !peer.is_reachable());
@@ -181,12 +208,20 @@ impl Journal {
             let flight_bytes = earlier_bytes + (self.encoder.size_bytes() - offset) as usize;
             self.add_commit(context, links, group, arrival_ms, flight_bytes);
         }
-        let parts = Vec::from_iter(
-            self.parts[first_index..]
-                .iter()
-                .map(|part| part.pages.clone()),
-        );
-        let prefix = self.prefix;
+    }
+
+    /// Writes the parts that a successor has stored. Only the last write of a journal may be torn, so none
+    /// starts before the previous one has succeeded.
+    fn start_write(&mut self, context: &mut Context) {
+        let parts = &self.parts[self.written_part_count..self.successors.count_copied_parts()];
+        let (WriteState::Succeeded, Some(first), Some(last)) =
+            (self.local_write, parts.first(), parts.last())
+        else {
+            return;
+        };
+        let (offset, prefix) = (first.offset, last.prefix);
+        let parts = Vec::from_iter(parts.iter().map(|part| part.pages.clone()));
+        self.writing_part_count += parts.len();
         self.local_write = WriteState::Running;
         context.run_timed_job(move |disk| {
             let result = append_journal(disk, prefix.id, offset, &parts);
@@ -211,16 +246,24 @@ impl Journal {
         let pages = self.encoder.encode_commit(prefix, batches.clone());
         batches.for_each(|batch| self.batches.push_batch(batch.clone()));
         let size_bytes = pages.len();
+        let fingerprints =
+            (uploads.iter()).map(|upload| (truncate_receipt(upload.receipt), upload.ballot));
         self.parts.push(Part {
             pages,
             offset,
             prefix,
+            uploads: CommitUploads {
+                envelope_count: prefix.envelope_count,
+                uploads: fingerprints.collect(),
+                is_unconditional: context.files[prefix.id].is_repeat,
+            },
         });
         let receiver = self.send_part(context, links, self.parts.len() - 1);
         self.commits.push_back(Commit {
             uploads,
             arrival_ms,
             start_ms: context.now_ms(),
+            copied_ms: None,
             size_bytes,
             flight_bytes: earlier_bytes + size_bytes,
             slow_age_ms: receiver.map_or(0, |index| links.get_slow_age_ms(index)),
@@ -233,12 +276,13 @@ impl Journal {
 
     pub fn handle_local_write(&mut self, context: &mut Context, result: io::Result<()>) {
         // A save must not record the new size with the previous number of envelopes.
-        context.files.set_size(self.id(), self.encoder.size_bytes());
+        let part = &self.parts[self.writing_part_count - 1];
+        (context.files).set_size(self.id(), part.offset + part.pages.len() as u64);
         context.files[self.prefix.id].is_fully_counted = result.is_ok();
         self.local_write = match result {
             Ok(()) => {
-                context.files[self.prefix.id].envelope_count = self.prefix.envelope_count;
-                self.written_part_count = self.parts.len();
+                context.files[self.prefix.id].envelope_count = part.prefix.envelope_count;
+                self.written_part_count = self.writing_part_count;
                 WriteState::Succeeded
             }
             Err(error) => {
@@ -257,6 +301,14 @@ impl Journal {
     ) {
         let now_ms = context.now_ms();
         if (self.successors).finish_call(peer_index, call, is_stored, now_ms) {
+            let ended_count = self.parts.len() - self.commits.len();
+            let copied_count = self
+                .successors
+                .count_copied_parts()
+                .saturating_sub(ended_count);
+            for commit in self.commits.iter_mut().take(copied_count) {
+                commit.copied_ms.get_or_insert(now_ms);
+            }
             context.files[self.prefix.id].record_copy(
                 peer_index,
                 call.prefix.envelope_count,
@@ -271,18 +323,18 @@ impl Journal {
         context: &mut Context,
         links: &mut Links,
     ) -> Option<(Commit, Result<(), UploadFailure>)> {
-        let elapsed_ms = context.now_ms() - self.commits.front()?.start_ms;
+        let elapsed_ms = self.commits.front()?.measure_duration_ms(context.now_ms());
         let index = self.parts.len() - self.commits.len();
-        let local_write = match index < self.written_part_count {
-            true => WriteState::Succeeded,
-            false => self.local_write,
-        };
+        let is_written = index < self.written_part_count;
         let is_abandoned = self.has_failed_commit
-            || local_write == WriteState::Failed
+            || (!is_written && self.local_write == WriteState::Failed)
             || context.record.get_epoch(self.id().epoch).is_closed
             || context.files[self.id()].state != FileState::Open;
         let is_copied = self.successors.has_copy(index);
-        let is_durable = is_copied && local_write == WriteState::Succeeded && !is_abandoned;
+        let is_durable = is_written && !is_abandoned;
+        if !is_abandoned {
+            self.start_write(context);
+        }
         if !is_durable
             && !is_abandoned
             && elapsed_ms < COMMIT_TIMEOUT_MS
@@ -293,7 +345,7 @@ impl Journal {
         let commit = self.commits.pop_front()?;
         if is_durable {
             links.record_commit(elapsed_ms, context.now_ms());
-            self.confirmed_envelope_count = self.parts[index].prefix.envelope_count;
+            (context.shared_commits).confirm_prefix(self.parts[index].prefix);
             (self.successors).queue_notices(context, index, self.parts[index].prefix, self.disk);
         } else {
             (self.has_failed_commit, self.end_ms) = (true, context.now_ms());
@@ -304,7 +356,7 @@ impl Journal {
         ))
     }
 
-    /// The mixer leaves out the uploads of failed commits, because their clients send them again.
+    /// A successor that has stored more than this relay takes the rest over.
     pub fn close(mut self, context: &mut Context, mixer: &mut Mixer) {
         let now_ms = context.now_ms();
         let file = &mut context.files[self.prefix.id];
@@ -315,12 +367,10 @@ impl Journal {
         for peer_index in self.successors.iterate_uncertain_peers() {
             file.set_view(peer_index, None, now_ms);
         }
-        if self.confirmed_envelope_count == 0 {
-            context.files.release_prefix(self.prefix, now_ms);
-        } else {
+        if let Some(&Part { prefix, .. }) = self.parts[..self.written_part_count].last() {
             self.batches
-                .truncate_envelopes(self.confirmed_envelope_count as usize);
-            mixer.cache_journal(self.prefix, self.batches);
+                .truncate_envelopes(prefix.envelope_count as usize);
+            mixer.cache_journal(prefix, self.batches);
         }
     }
 

@@ -57,10 +57,10 @@ struct Mix {
 }
 
 impl Mixer {
-    pub fn cache_journal(&mut self, prefix: FilePrefix, confirmed_batches: Batches) {
+    pub fn cache_journal(&mut self, prefix: FilePrefix, batches: Batches) {
         if self.cached_journals.len() < MAX_CACHED_JOURNAL_COUNT {
             self.cached_journals
-                .insert(prefix.id, (prefix, confirmed_batches.into()));
+                .insert(prefix.id, (prefix, batches.into()));
         }
     }
 

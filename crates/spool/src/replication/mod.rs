@@ -18,6 +18,7 @@ use asterism_protocol::Epoch;
 use bytes::Bytes;
 
 pub(crate) use self::copies::Answer;
+use self::incoming::Append;
 use crate::data::{FileId, ReplicationOutput};
 use crate::message::{NEEDS_PAGES, Operation, encode_message};
 use crate::state::POLL_TIMEOUT_MS;
@@ -125,8 +126,19 @@ impl Replication {
                 Ok(Some(encode_message(&())))
             }
             Operation::AppendJournal { prefix, offset } => {
-                copies::check_sender(context, sender_index, prefix.id)?;
-                (self.incoming).receive_commits(context, request_id, prefix, offset, payload)
+                let index = copies::check_sender(context, sender_index, prefix.id)?;
+                let append = Append::new(context, request_id, index, prefix, offset, payload);
+                self.incoming.receive_commits(context, append)
+            }
+            Operation::AppendCommits {
+                prefix,
+                offset,
+                uploads,
+            } => {
+                let index = copies::check_sender(context, sender_index, prefix.id)?;
+                let mut append = Append::new(context, request_id, index, prefix, offset, payload);
+                append.uploads = Some(uploads);
+                self.incoming.receive_commits(context, append)
             }
             Operation::BuildSegment { id, recipe } => {
                 copies::check_sender(context, sender_index, id)?;

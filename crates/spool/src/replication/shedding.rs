@@ -25,8 +25,8 @@ const SMOOTHING_DIVISOR: i64 = 4;
 pub(super) struct LoadShedder {
     /// `None` unless enough neighbors take uploads.
     age_limit_ms: Option<i64>,
-    /// When the earlier of the polls was sent from which the limit is derived.
-    polled_ms: i64,
+    /// The limit that follows from each neighbor's last answer, and when that poll was sent.
+    neighbor_limits_ms: Vec<(Option<i64>, i64)>,
     /// The smoothed wait of the oldest upload of each commit, and the time of the last commit.
     mean_wait_ms: Option<(i64, i64)>,
     /// Since when the age of the queue has exceeded the limit.
@@ -42,23 +42,19 @@ impl LoadShedder {
 
     /// Derives the limit from the second fastest neighbor, because two must be able to take the load.
     pub fn update_limit(&mut self, peers: &Peers, links: &Links) {
-        let reachable_peers = peers.iterate_neighbors().filter(|peer| peer.is_reachable());
-        let mut answers = Vec::from_iter(reachable_peers.map(|peer| {
-            let wait_ms = peer
-                .extension
-                .as_ref()
-                .and_then(|each| each.confirmation_ms);
-            (wait_ms.map(i64::from), peer.answered_ms)
-        }));
-        answers.sort_by_key(|(wait_ms, _)| wait_ms.unwrap_or(i64::MAX));
-        answers.truncate(2);
-        let wait_ms = answers.last().and_then(|&(wait_ms, _)| wait_ms);
-        self.polled_ms = answers
-            .iter()
-            .map(|&(_, time_ms)| time_ms)
-            .fold(i64::MAX, i64::min);
         let distance_ms = ROUND_TRIP_COUNT * links.find_max_round_trip_ms(peers.successors());
-        self.age_limit_ms = wait_ms.map(|wait_ms| MIN_AGE_LIMIT_MS.max(2 * wait_ms) + distance_ms);
+        let reachable_peers = peers.iterate_neighbors().filter(|peer| peer.is_reachable());
+        let mut limits_ms = Vec::from_iter(reachable_peers.map(|peer| {
+            let wait_ms = (peer.extension.as_ref()).and_then(|each| each.confirmation_ms);
+            let to_limit_ms = |wait_ms| MIN_AGE_LIMIT_MS.max(2 * i64::from(wait_ms)) + distance_ms;
+            (wait_ms.map(to_limit_ms), peer.answered_ms)
+        }));
+        limits_ms.sort_by_key(|(limit_ms, _)| limit_ms.unwrap_or(i64::MAX));
+        self.age_limit_ms = limits_ms
+            .get(1)
+            .or(limits_ms.first())
+            .and_then(|each| each.0);
+        self.neighbor_limits_ms = limits_ms;
     }
 
     /// Records a commit whose oldest upload has waited for `wait_ms`.
@@ -78,7 +74,12 @@ impl LoadShedder {
         }
         let since_ms = *self.slow_since_ms.get_or_insert(now_ms);
         // Only a later poll shows that the neighbors do not share the stall.
-        let is_confirmed = now_ms - since_ms >= SUSTAINED_DELAY_MS && self.polled_ms > since_ms;
+        let limits_ms = &self.neighbor_limits_ms;
+        let faster_neighbors = limits_ms.iter().filter(|&&(limit_ms, polled_ms)| {
+            polled_ms > since_ms && limit_ms.is_some_and(|limit_ms| age_ms > limit_ms)
+        });
+        let is_confirmed = now_ms - since_ms >= SUSTAINED_DELAY_MS
+            && faster_neighbors.count() >= limits_ms.len().min(2);
         self.refusal_period_ms = match self.is_on_probation(now_ms) {
             true if self.is_refusing(now_ms) => self.refusal_period_ms,
             true => MAX_REFUSAL_PERIOD_MS.min(2 * self.refusal_period_ms),

@@ -9,8 +9,9 @@ use super::ReplicationCall;
 use super::journal::COMMIT_SIZE_BYTES;
 use super::links::Links;
 use crate::data::FilePrefix;
-use crate::message::{CommitNotice, Operation};
+use crate::message::{AppendedUploads, CommitNotice, CommitUploads, Operation};
 use crate::state::context::Context;
+use crate::state::shared_commits;
 
 /// The pages of one commit.
 pub(super) struct Part {
@@ -18,6 +19,7 @@ pub(super) struct Part {
     pub offset: u64,
     /// What the journal holds after it.
     pub prefix: FilePrefix,
+    pub uploads: CommitUploads,
 }
 
 /// Identifies a request that appends to a successor's copy.
@@ -77,7 +79,12 @@ impl Successors {
     }
 
     pub fn has_copy(&self, part_index: usize) -> bool {
-        (self.0.iter()).any(|successor| successor.confirmed_count > part_index)
+        self.count_copied_parts() > part_index
+    }
+
+    pub fn count_copied_parts(&self) -> usize {
+        let counts = self.0.iter().map(|successor| successor.confirmed_count);
+        counts.max().unwrap_or(0)
     }
 
     /// Returns the peer indexes of the successors to which the part is on its way.
@@ -163,6 +170,7 @@ impl Successors {
 
     /// Sends the successor at `peer_index` all of `parts` that it neither has nor is about to receive.
     pub fn send_parts(&mut self, context: &mut Context, peer_index: usize, parts: &[Part]) {
+        let copied_count = self.count_copied_parts();
         let successor = self
             .0
             .iter_mut()
@@ -173,19 +181,41 @@ impl Successors {
             Some(_) => COMMIT_SIZE_BYTES as u64,
             None => u64::MAX,
         };
+        for Part {
+            prefix, uploads, ..
+        } in &parts[successor.offered_count..]
+        {
+            shared_commits::record_commit(context, peer_index, prefix.id, uploads, true);
+        }
         successor.offered_count = parts.len();
         while let Some(&Part { offset, .. }) = parts.get(successor.sent_count) {
             let missing_parts = parts[successor.sent_count..].iter();
             let request_parts = missing_parts.take_while(|part| part.offset - offset < max_bytes);
             let pages = Vec::from_iter(request_parts.map(|part| part.pages.clone()));
-            successor.sent_count += pages.len();
+            let indexes = successor.sent_count..successor.sent_count + pages.len();
+            successor.sent_count = indexes.end;
             let prefix = parts[successor.sent_count - 1].prefix;
             let call = AppendCall {
                 prefix,
                 part_count: successor.sent_count,
                 failure_count: successor.failure_count,
             };
-            let operation = Operation::AppendJournal { prefix, offset };
+            let commits = indexes.map(|index| {
+                let mut uploads = parts[index].uploads.clone();
+                uploads.is_unconditional |= index < copied_count;
+                uploads
+            });
+            let operation = match context.peers[peer_index].get_fingerprint_status() {
+                Some(status) => Operation::AppendCommits {
+                    prefix,
+                    offset,
+                    uploads: AppendedUploads {
+                        process_ids: [context.shared_commits.process_id, status.sender_process_id],
+                        commits: commits.collect(),
+                    },
+                },
+                None => Operation::AppendJournal { prefix, offset },
+            };
             context.call_peer(peer_index, ReplicationCall::Append(call), operation, &pages);
         }
     }

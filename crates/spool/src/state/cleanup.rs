@@ -88,12 +88,15 @@ impl Cleanup {
         self.next_measurement_ms = context.now_ms() + context.settings.get_poll_interval_ms();
         // After the handover, no deletion of an epoch waits for this relay.
         let has_handed_over = context.has_handed_over_files();
-        let is_closed = |epoch| has_handed_over || context.record.get_epoch(epoch).is_closed;
+        let is_closed = |epoch| {
+            (has_handed_over || context.record.get_epoch(epoch).is_closed)
+                && !context.denials.is_saving(epoch)
+        };
         let update = context.receipts.take_update(context.now, is_closed);
         context.run_job(move |disk| {
-            if let Err(error) = update.append_fingerprints(disk) {
-                tracing::warn!(%error, "cannot save receipts");
-            }
+            let are_receipts_saved = (update.append_fingerprints(disk))
+                .inspect_err(|error| tracing::warn!(%error, "cannot save receipts"))
+                .is_ok();
             let erased_epochs = (update.remove_files(disk))
                 .inspect_err(|error| tracing::warn!(%error, "cannot remove receipts"))
                 .map_or_else(|_| Default::default(), |()| update.closed_epochs);
@@ -123,6 +126,7 @@ impl Cleanup {
             Output::SpaceReclaimed {
                 sizes,
                 erased_epochs,
+                are_receipts_saved,
                 available_bytes: disk.get_available_bytes().unwrap_or(0),
             }
         });

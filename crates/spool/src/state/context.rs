@@ -9,12 +9,14 @@ use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
+use super::denials::Denials;
 use super::disk_health::DiskHealth;
 use super::files::{File, FileState, Files};
 use super::lease::{Arbiter, ClusterLease, Ownership};
 use super::peers::Peers;
 use super::poll_lists::FileStatuses;
 use super::receipts::Receipts;
+use super::shared_commits::SharedCommits;
 use super::sources::Sources;
 use super::witnesses::UncheckedStart;
 use crate::data::record::Record;
@@ -50,6 +52,8 @@ pub(crate) struct Context {
     pub peers: Peers,
     pub sources: Sources,
     pub receipts: Receipts,
+    pub denials: Denials,
+    pub shared_commits: SharedCommits,
     pub disk: DiskHealth,
     pub lease: Option<ClusterLease>,
     /// Whether collectors and the disk worked at the last tick.
@@ -74,6 +78,7 @@ pub(crate) enum Purpose {
     Poll(FileStatuses),
     Release,
     Lookup,
+    Recovery,
     EnvelopeCount(FileId),
     Replication(ReplicationCall),
 }
@@ -81,7 +86,10 @@ pub(crate) enum Purpose {
 impl Context {
     pub fn new(settings: SpoolSettings, record: Record, seed: [u8; 32], now: Now) -> Self {
         let mut rng = StdRng::from_seed(seed);
+        let instance_id = rng.random();
         Self {
+            shared_commits: SharedCommits::new(instance_id, &record, now),
+            denials: Denials::default(),
             peers: Peers::new(&settings.name),
             settings,
             now,
@@ -100,7 +108,7 @@ impl Context {
             is_forwarding: false,
             calls: BTreeMap::new(),
             actions: VecDeque::new(),
-            instance_id: rng.random(),
+            instance_id,
             rng,
             last_action_id: 0,
         }

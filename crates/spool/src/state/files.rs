@@ -322,6 +322,15 @@ impl Files {
         }
     }
 
+    /// Returns whether this relay may have stored all of `prefix`, if it still has any tombstone of the file.
+    pub fn may_have_stored(&self, FilePrefix { id, envelope_count }: FilePrefix) -> bool {
+        let tombstone = self.tombstones.get(&id);
+        self.get(id)
+            .is_some_and(|file| file.envelope_count >= envelope_count || !file.is_fully_counted)
+            || tombstone.is_some_and(|tombstone| tombstone.released_count >= envelope_count)
+            || self.is_replaced(id)
+    }
+
     pub fn insert_file(&mut self, id: FileId, mut file: File) {
         let tombstone = self.tombstones.remove(&id);
         file.released_count = tombstone.map_or(0, |tombstone| tombstone.released_count);

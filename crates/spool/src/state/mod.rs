@@ -3,6 +3,7 @@
 mod checkpoint;
 mod cleanup;
 pub(crate) mod context;
+pub(crate) mod denials;
 pub(crate) mod disk_health;
 pub(crate) mod epochs;
 pub(crate) mod files;
@@ -13,6 +14,7 @@ mod poll_lists;
 mod polls;
 pub(crate) mod receipts;
 mod report;
+pub(crate) mod shared_commits;
 mod sources;
 mod startup;
 mod verification;
@@ -184,7 +186,9 @@ impl SpoolState {
                 context.files.has_files(epoch) || context.receipts.stored_epochs.contains(&epoch)
             });
         context.receipts.expire_receipts(now_ms);
-        self.lookup.expire_promises(now_ms);
+        context.denials.expire_ballots(now_ms);
+        shared_commits::advance_logs(context);
+        self.lookup.handle_tick(context, &mut self.replication);
         self.replication.expire_requests(context);
         witnesses::check_witnesses(context);
         cleanup::discard_finished_files(context);
@@ -217,6 +221,7 @@ impl SpoolState {
             let timeout_ms = match call.purpose {
                 Purpose::Poll(_) | Purpose::Release | Purpose::EnvelopeCount(_) => POLL_TIMEOUT_MS,
                 Purpose::Lookup => LOOKUP_TIMEOUT_MS,
+                Purpose::Recovery => self.context.settings.get_copy_timeout_ms(),
                 Purpose::Replication(purpose) => {
                     purpose.get_timeout_ms(&self.context.settings, &peers[call.peer_index])
                 }
@@ -362,11 +367,20 @@ impl SpoolState {
                     wait_ms,
                 )))
             }
-            Operation::LookUpReceipts(queries) => Ok(Some((self.lookup).answer_queries(
-                context,
-                &self.replication,
-                queries,
-            ))),
+            Operation::LookUpReceipts(queries) => {
+                let extension = decode_message(&payload).ok().map(|message| message.0);
+                (self.lookup).answer_queries(
+                    context,
+                    &mut self.replication,
+                    id,
+                    queries,
+                    extension,
+                );
+                Ok(None)
+            }
+            Operation::RecoverCommits { process_id } => {
+                shared_commits::answer_recovery(context, sender_index, process_id)
+            }
             Operation::CountEnvelopes { id, size_bytes } => {
                 let count = context.files.find_envelope_count(id, size_bytes);
                 Ok(Some(encode_message(&count)))
@@ -399,6 +413,7 @@ impl SpoolState {
                 self.replication.finish_poll(context, peer_index, sent_ms);
             }
             Purpose::Release => {}
+            Purpose::Recovery => shared_commits::finish_recovery(context, peer_index, response),
             Purpose::EnvelopeCount(id) => {
                 let count = response.and_then(|bytes| decode_message(&bytes).ok()?.0);
                 let file = context.files.get_mut(id).filter(|file| file.lacks_count());
@@ -431,11 +446,15 @@ impl SpoolState {
             Output::SpaceReclaimed {
                 sizes,
                 erased_epochs,
+                are_receipts_saved,
                 available_bytes,
             } => {
-                (context.receipts.stored_epochs).retain(|epoch| !erased_epochs.contains(epoch));
+                (context.receipts).finish_update(are_receipts_saved, &erased_epochs);
                 context.disk.available_bytes = available_bytes;
                 self.cleanup.finish_job(context, &self.checkpoint, sizes);
+            }
+            Output::DenialsSaved(result) => {
+                (self.lookup).finish_save(context, &mut self.replication, result)
             }
             Output::RecordSaved(result) => self.checkpoint.finish_save(context, result),
         }

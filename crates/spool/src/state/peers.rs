@@ -5,7 +5,7 @@ use asterism_protocol::Epoch;
 
 use crate::SpoolSettings;
 use crate::data::record::Membership;
-use crate::message::{CommitNotice, PeerStatus, PollExtension, PollResponse};
+use crate::message::{CommitNotice, FingerprintStatus, PeerStatus, PollExtension, PollResponse};
 
 /// The index of this relay's own name.
 pub(crate) const OWN_INDEX: usize = 0;
@@ -52,6 +52,11 @@ pub(crate) struct Peer {
 impl Peer {
     pub fn is_reachable(&self) -> bool {
         self.is_responsive == Some(true)
+    }
+
+    /// Returns `None` unless its last answer shows that it sends and takes the fingerprints of commits.
+    pub fn get_fingerprint_status(&self) -> Option<&FingerprintStatus> {
+        self.extension.as_ref()?.fingerprints.as_ref()
     }
 
     pub fn accepts_epoch(&self, epoch: Epoch) -> bool {

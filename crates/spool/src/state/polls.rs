@@ -8,7 +8,7 @@ use super::context::{Context, Purpose};
 use super::files::FileState;
 use super::peers::{OWN_INDEX, Peer};
 use super::poll_lists::{FileStatuses, PollLists, add_statuses};
-use super::witnesses;
+use super::{shared_commits, witnesses};
 use crate::data::{FileId, FilePrefix};
 use crate::message::{
     FileChanges, FileStatus, ListChanges, NEEDS_LIST, Operation, PeerStatus, PollExtension,
@@ -58,7 +58,13 @@ impl Polls {
         let statuses = files.iter().map(|&(_, status)| status).collect();
         let response = create_response(context, sender_index, statuses);
         let list_changes = self.keep_list(context, sender_index, files, Vec::new());
-        encode_answer(context, &response, list_changes, confirmation_ms)
+        encode_answer(
+            context,
+            sender_index,
+            &response,
+            list_changes,
+            confirmation_ms,
+        )
     }
 
     pub fn answer_changes(
@@ -75,7 +81,13 @@ impl Polls {
         let statuses = update_statuses(context, &mut files);
         let response = create_response(context, sender_index, Vec::new());
         let list_changes = self.keep_list(context, sender_index, files, statuses);
-        encode_answer(context, &response, list_changes, confirmation_ms)
+        encode_answer(
+            context,
+            sender_index,
+            &response,
+            list_changes,
+            confirmation_ms,
+        )
     }
 
     fn keep_list(
@@ -122,11 +134,13 @@ impl Polls {
         context.peers[peer_index].extension = extension;
         apply_response(context, peer_index, sent_ms, files, response);
         notices::check_notices(context, &notices);
+        shared_commits::handle_poll_answer(context, peer_index);
     }
 }
 
 fn encode_answer(
     context: &Context,
+    sender_index: Option<usize>,
     response: &PollResponse,
     list_changes: Option<ListChanges>,
     confirmation_ms: Option<u32>,
@@ -138,6 +152,7 @@ fn encode_answer(
         unix_ms: context.now.unix_ms,
         list_changes,
         cluster_id: context.record.cluster_id,
+        fingerprints: Some(shared_commits::create_status(context, sender_index)),
     };
     encode_poll_response(response, &notices, &extension)
 }

@@ -1,4 +1,4 @@
-//! The receipts of the last two days in epochs that are not closed, so that the relay can drop an
+//! The uploads of the last two days in epochs that are not closed, so that the relay can drop an
 //! upload that is sent again.
 //!
 //! Forwarding both would show the collector a set of duplicates that belong to one client.
@@ -10,58 +10,36 @@ use asterism_protocol::Epoch;
 use asterism_storage::Disk;
 
 use crate::Now;
-use crate::data::receipts::{Fingerprint, HOUR_MS, LIFETIME_HOURS, ReceiptFile, ReceiptUpdate};
+use crate::data::receipts::{
+    Fingerprint, HOUR_MS, LIFETIME_HOURS, ReceiptFile, ReceiptKind, ReceiptUpdate,
+    has_upgrade_marker,
+};
 
-/// With 65,536 buckets, the limit of an epoch is 33 million receipts in 256 MiB. Beyond it the
-/// oldest go early.
-const MAX_BUCKET_LENGTH: usize = 512;
-const MAX_RECENT_COUNT: usize = 1 << 18;
-const LIFETIME_MS: i64 = LIFETIME_HOURS as i64 * HOUR_MS as i64;
+/// With 65,536 buckets, the limit of an epoch is 67 million receipts in 512 MiB, half of which are those
+/// of peers. Beyond it the oldest go early.
+const MAX_BUCKET_LENGTH: usize = 1024;
+pub(crate) const LIFETIME_MS: i64 = LIFETIME_HOURS as i64 * HOUR_MS as i64;
 
 /// Two bytes of a receipt select its bucket, and the next seven are its entry. So a new upload is
-/// mistaken for a confirmed one with a probability of at most 2^-47.
+/// mistaken for a confirmed one with a probability of at most 2^-46.
 #[derive(Default)]
 pub(crate) struct Receipts {
     /// The low byte of each entry is the hour of its insertion. Those of release 0.3 have no epoch.
     /// A tree of this size would cost each upload several cache misses. No result depends on the order.
-    buckets: HashMap<(Option<Epoch>, u16), VecDeque<u64>>,
+    buckets: HashMap<(ReceiptKind, Option<Epoch>, u16), VecDeque<u64>>,
     hour: u8,
-    unsaved_fingerprints: BTreeMap<Epoch, Vec<Fingerprint>>,
+    unsaved_fingerprints: BTreeMap<(ReceiptKind, Epoch), Vec<Fingerprint>>,
     /// The epochs that may have a file.
     pub stored_epochs: BTreeSet<Epoch>,
-    /// The uploads that may be stored although their commit has failed.
-    unknown_outcomes: RecentReceipts,
-    /// It knows every upload that may have been stored after this time. The files lack the last second
-    /// of an earlier process.
-    complete_since_ms: i64,
-}
-
-/// A bounded set of receipts, with the time of each insertion.
-#[derive(Default)]
-pub(crate) struct RecentReceipts {
-    receipts: BTreeSet<Receipt>,
-    by_time: VecDeque<(i64, Receipt)>,
-}
-
-impl RecentReceipts {
-    pub fn contains(&self, receipt: Receipt) -> bool {
-        self.receipts.contains(&receipt)
-    }
-
-    /// Returns false if the set is full.
-    pub fn insert(&mut self, receipt: Receipt, now_ms: i64) -> bool {
-        if self.receipts.len() < MAX_RECENT_COUNT && self.receipts.insert(receipt) {
-            self.by_time.push_back((now_ms, receipt));
-        }
-        self.contains(receipt)
-    }
-
-    /// Forgets the receipts that were inserted before `time_ms`.
-    pub fn expire_receipts(&mut self, time_ms: i64) {
-        while let Some((_, receipt)) = self.by_time.pop_front_if(|entry| entry.0 < time_ms) {
-            self.receipts.remove(&receipt);
-        }
-    }
+    /// When the running update was taken.
+    update_ms: i64,
+    /// The files have all fingerprints from before this time, except those before `lost_ms`.
+    pub saved_ms: i64,
+    /// When a read or write of the files last failed.
+    pub lost_ms: Option<i64>,
+    /// Whether all neighbors have once run a release that sends fingerprints with its commits.
+    pub are_peers_upgraded: bool,
+    has_upgrade_marker: bool,
 }
 
 impl Receipts {
@@ -71,62 +49,84 @@ impl Receipts {
         if let Err(error) = ReceiptFile::sync_removals(disk) {
             tracing::warn!(%error, "cannot sync the directory of the receipts");
         }
-        for file in ReceiptFile::list_files(disk).unwrap_or_default() {
+        let files = ReceiptFile::list_files(disk);
+        let mut has_failed = files.is_err();
+        for file in files.unwrap_or_default() {
             receipts.stored_epochs.extend(file.epoch);
             let age_hours = (now.unix_ms / HOUR_MS).wrapping_sub(file.hour);
             if age_hours > LIFETIME_HOURS.into() {
                 continue;
             }
             receipts.hour = hour.wrapping_sub(age_hours as u8);
-            let mut fingerprints = file.read_fingerprints(disk).unwrap_or_default();
+            let fingerprints = file.read_fingerprints(disk);
+            has_failed |= fingerprints.is_err();
+            let mut fingerprints = fingerprints.unwrap_or_default();
             // In random order, each insertion misses the cache, and the start waits for all of them.
             fingerprints.sort_unstable_by_key(|&fingerprint| split_fingerprint(fingerprint).0);
             for fingerprint in fingerprints {
-                receipts.insert_fingerprint(file.epoch, fingerprint);
+                receipts.insert_entry(file.kind, file.epoch, fingerprint);
             }
         }
+        let (now_ms, has_upgrade_marker) = (now.monotonic_ms as i64, has_upgrade_marker(disk));
         Self {
             hour,
-            complete_since_ms: now.monotonic_ms as i64,
+            saved_ms: now_ms,
+            lost_ms: has_failed.then_some(now_ms),
+            are_peers_upgraded: has_upgrade_marker,
+            has_upgrade_marker,
             ..receipts
         }
     }
 
+    /// Returns whether some relay has given `receipt`.
     pub fn contains(&self, receipt: Receipt) -> bool {
-        let (bucket_index, fingerprint) = split_fingerprint(truncate_receipt(receipt));
+        self.has_fingerprint(ReceiptKind::Confirmed, truncate_receipt(receipt))
+    }
+
+    pub fn has_fingerprint(&self, kind: ReceiptKind, fingerprint: Fingerprint) -> bool {
+        let (bucket_index, fingerprint) = split_fingerprint(fingerprint);
         let epochs = self.stored_epochs.iter().copied().map(Some).chain([None]);
-        let buckets = epochs.filter_map(|epoch| self.buckets.get(&(epoch, bucket_index)));
+        let buckets = epochs.filter_map(|epoch| self.buckets.get(&(kind, epoch, bucket_index)));
         buckets.flatten().any(|entry| entry & !0xff == fingerprint)
     }
 
-    /// Returns whether this relay cannot have stored an upload that it has not confirmed, and whose
-    /// attempts were all after `time_ms`.
-    pub fn can_deny(&self, receipt: Receipt, time_ms: i64, now_ms: i64) -> bool {
-        let (bucket_index, _) = split_fingerprint(truncate_receipt(receipt));
-        let mut buckets = (self.stored_epochs.iter())
-            .filter_map(|&epoch| self.buckets.get(&(Some(epoch), bucket_index)));
+    /// Returns whether `fingerprint` would still be known if it had been inserted after `time_ms`.
+    pub fn can_deny(&self, fingerprint: Fingerprint, time_ms: i64, now_ms: i64) -> bool {
+        let (bucket_index, _) = split_fingerprint(fingerprint);
+        let kinds = [
+            ReceiptKind::Confirmed,
+            ReceiptKind::Copied,
+            ReceiptKind::Offered,
+        ];
+        let keys = (self.stored_epochs.iter())
+            .flat_map(|&epoch| kinds.map(|kind| (kind, Some(epoch), bucket_index)));
         // A full bucket has forgotten receipts up to the hour of its oldest entry.
         let may_have_forgotten = |bucket: &VecDeque<u64>| {
             bucket.len() == MAX_BUCKET_LENGTH
                 && now_ms - time_ms
                     >= (i64::from(self.hour.wrapping_sub(bucket[0] as u8)) - 1) * HOUR_MS as i64
         };
-        time_ms > self.complete_since_ms.max(now_ms - LIFETIME_MS)
-            && !self.unknown_outcomes.contains(receipt)
-            && !buckets.any(may_have_forgotten)
+        time_ms > now_ms - LIFETIME_MS
+            && !(keys.filter_map(|key| self.buckets.get(&key))).any(may_have_forgotten)
     }
 
-    pub fn record_unknown_outcome(&mut self, receipt: Receipt, now_ms: i64) {
-        if !self.unknown_outcomes.insert(receipt, now_ms) {
-            (self.unknown_outcomes, self.complete_since_ms) = (RecentReceipts::default(), now_ms);
-        }
-    }
-
+    /// Records that this relay gives `receipt`.
     pub fn insert(&mut self, epoch: Epoch, receipt: Receipt) {
-        let fingerprint = truncate_receipt(receipt);
-        (self.unsaved_fingerprints.entry(epoch).or_default()).push(fingerprint);
+        self.insert_fingerprint(ReceiptKind::Confirmed, epoch, truncate_receipt(receipt));
+    }
+
+    /// The next update saves it, except a denial, whose caller does.
+    pub fn insert_fingerprint(
+        &mut self,
+        kind: ReceiptKind,
+        epoch: Epoch,
+        fingerprint: Fingerprint,
+    ) {
+        if kind != ReceiptKind::Denied {
+            (self.unsaved_fingerprints.entry((kind, epoch)).or_default()).push(fingerprint);
+        }
         self.stored_epochs.insert(epoch);
-        self.insert_fingerprint(Some(epoch), fingerprint);
+        self.insert_entry(kind, Some(epoch), fingerprint);
     }
 
     /// Forgets the receipts of the closed epochs, and returns the changes that the files need.
@@ -134,19 +134,33 @@ impl Receipts {
         let epochs = self.stored_epochs.iter().copied();
         let closed_epochs = BTreeSet::from_iter(epochs.filter(|&epoch| is_closed(epoch)));
         for &epoch in &closed_epochs {
-            self.unsaved_fingerprints.remove(&epoch);
-            self.buckets.retain(|key, _| key.0 != Some(epoch));
+            self.unsaved_fingerprints.retain(|key, _| key.1 != epoch);
+            self.buckets.retain(|key, _| key.1 != Some(epoch));
         }
+        self.update_ms = now.monotonic_ms as i64;
+        let creates_upgrade_marker = self.are_peers_upgraded && !self.has_upgrade_marker;
+        self.has_upgrade_marker |= creates_upgrade_marker;
         ReceiptUpdate {
             hour: now.unix_ms / HOUR_MS,
             fingerprints: std::mem::take(&mut self.unsaved_fingerprints),
             closed_epochs,
+            creates_upgrade_marker,
         }
     }
 
-    fn insert_fingerprint(&mut self, epoch: Option<Epoch>, fingerprint: Fingerprint) {
+    /// Records the result of the last update, which has removed the files of `erased_epochs`.
+    pub fn finish_update(&mut self, is_saved: bool, erased_epochs: &BTreeSet<Epoch>) {
+        self.stored_epochs
+            .retain(|epoch| !erased_epochs.contains(epoch));
+        self.saved_ms = self.update_ms;
+        if !is_saved {
+            self.lost_ms = Some(self.update_ms);
+        }
+    }
+
+    fn insert_entry(&mut self, kind: ReceiptKind, epoch: Option<Epoch>, fingerprint: Fingerprint) {
         let (bucket_index, fingerprint) = split_fingerprint(fingerprint);
-        let bucket = self.buckets.entry((epoch, bucket_index)).or_default();
+        let bucket = self.buckets.entry((kind, epoch, bucket_index)).or_default();
         if bucket.len() == MAX_BUCKET_LENGTH {
             bucket.pop_front();
         }
@@ -158,7 +172,6 @@ impl Receipts {
         if std::mem::replace(&mut self.hour, hour) == hour {
             return;
         }
-        self.unknown_outcomes.expire_receipts(now_ms - LIFETIME_MS);
         self.buckets.retain(|_, bucket| {
             let is_expired = |entry: &mut u64| hour.wrapping_sub(*entry as u8) > LIFETIME_HOURS;
             while bucket.pop_front_if(is_expired).is_some() {}
@@ -167,7 +180,7 @@ impl Receipts {
     }
 }
 
-fn truncate_receipt(receipt: Receipt) -> Fingerprint {
+pub(crate) fn truncate_receipt(receipt: Receipt) -> Fingerprint {
     *receipt.0.first_chunk().expect("a receipt has 32 bytes")
 }
 
@@ -230,9 +243,9 @@ mod tests {
         (0..=MAX_BUCKET_LENGTH as u32)
             .for_each(|number| receipts.insert(EPOCH, create_receipt(number)));
         assert!(!receipts.contains(create_receipt(0)) && receipts.contains(create_receipt(1)));
-        assert!(!receipts.can_deny(create_receipt(0), 1, 2));
+        assert!(!receipts.can_deny(truncate_receipt(create_receipt(0)), 1, 2));
         assert_eq!(
-            receipts.buckets[&(Some(EPOCH), 0)].capacity(),
+            receipts.buckets[&(ReceiptKind::Confirmed, Some(EPOCH), 0)].capacity(),
             MAX_BUCKET_LENGTH
         );
     }

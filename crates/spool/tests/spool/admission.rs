@@ -225,8 +225,8 @@ fn uploads_beyond_the_queue_limit_are_refused_at_once() {
     // The first upload is being written, and 32 MiB are 32,263 further ones.
     assert_eq!(world.answers.len(), 34_000 - 32_264);
     assert_eq!(world.answers[&32_264], Err(Refusal::Overloaded.into()));
-    // A write takes 8 MiB.
-    world.run_for(800);
+    // A write takes 8 MiB. The first one starts after the successor's answer.
+    world.run_for(800 + 10);
     assert!((0..8066).all(|number| world.answers[&number].is_ok()));
     assert!(!world.answers.contains_key(&8066));
     world.run_for(1700);

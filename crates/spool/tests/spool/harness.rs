@@ -10,7 +10,8 @@ use asterism_envelope::{
 };
 use asterism_protocol::{Epoch, EpochSchedule, PublicKeyBytes, Slot, parse_batch};
 use asterism_spool::{
-    Action, Event, Job, Now, PreparedUpload, SpoolSettings, SpoolState, SpoolStatus, UploadFailure,
+    Action, Event, Job, JournalObserver, Now, PreparedUpload, SpoolSettings, SpoolState,
+    SpoolStatus, UploadFailure,
 };
 use asterism_storage::{Disk, MemoryDisk};
 use bytes::Bytes;
@@ -74,6 +75,7 @@ pub struct World {
     pub retry_query: Option<RetryQuery>,
     /// The latest answer to each upload number.
     pub answers: BTreeMap<u32, Result<(), UploadFailure>>,
+    pub journal_observer: Option<JournalObserver>,
     settings: SpoolSettings,
     /// By time and sequence number, with the relay's index and any process that it is meant for.
     queue: BTreeMap<(u64, u64), (usize, Option<u64>, Input)>,
@@ -175,6 +177,7 @@ impl World {
             deliveries: Vec::new(),
             retry_query: None,
             answers: BTreeMap::new(),
+            journal_observer: None,
             settings,
             queue: BTreeMap::new(),
             callers: BTreeMap::new(),
@@ -412,7 +415,11 @@ impl World {
             }
             Input::Event(event) => self.apply_event(index, event),
             Input::Job(job) => {
-                self.apply_event(index, Event::JobCompleted(job.execute(&relay.disk)))
+                let output = job.execute(&relay.disk);
+                if let Some(observer) = &mut self.journal_observer {
+                    observer.observe_job(&output, &relay.disk);
+                }
+                self.apply_event(index, Event::JobCompleted(output))
             }
             Input::SyncTimer => {
                 if self.is_cluster_up && relay.reaches_cluster {

@@ -1,7 +1,8 @@
 //! A repeated upload is stored once if a relay has it, and on time if none can have it.
 
 use asterism_envelope::{RelayRole, RetryQuery};
-use asterism_spool::{SpoolSettings, UploadFailure};
+use asterism_spool::{JournalObserver, SpoolSettings, UploadFailure};
+use asterism_storage::MemoryDisk;
 
 use crate::harness::*;
 
@@ -47,29 +48,116 @@ fn repeated_upload_that_no_relay_has_stored_is_delivered_in_time() {
     assert_eq!(count_timely_envelopes(&mut start_world(7), 4), 200);
 }
 
+type InjectFault = fn(&mut World, usize);
+
+/// The faults after which the relay at an index cannot deny an upload.
+const FAULTS: [(&str, InjectFault); 5] = [
+    ("down", World::kill_relay),
+    ("empty disk", |world, index| {
+        world.replace_disk(index, MemoryDisk::new(0))
+    }),
+    ("pause", |world, index| {
+        world.relays[index].paused_until_ms = u64::MAX / 2
+    }),
+    ("leaving", |world, index| {
+        world.relays[index].role = RelayRole::Leaving
+    }),
+    ("removal", |world, index| {
+        world.relays[index].role = RelayRole::Removed
+    }),
+];
+
 #[test]
-fn repeated_upload_keeps_its_long_delay_unless_every_relay_can_deny_it() {
+fn repeated_upload_is_delivered_in_time_although_one_relay_cannot_deny_it() {
+    let hang_disk: InjectFault = |world, index| world.relays[index].job_duration_ms = HANG_MS;
+    for (name, inject_fault) in FAULTS.into_iter().chain([("hung disk", hang_disk)]) {
+        // Relay 3 is a neighbor of relay 4.
+        for index in [0, 3] {
+            let mut world = start_world(7);
+            inject_fault(&mut world, index);
+            world.run_for(2000);
+            assert_eq!(count_timely_envelopes(&mut world, 4), 200, "{name} {index}");
+        }
+    }
+    // A collector hides one relay.
+    assert_eq!(count_timely_envelopes(&mut start_world(8), 4), 200);
+}
+
+#[test]
+fn repeated_upload_keeps_its_long_delay_if_two_relays_cannot_deny_it() {
+    for (index, (name, inject_fault)) in FAULTS.into_iter().enumerate() {
+        for (other_name, inject_other_fault) in &FAULTS[index..] {
+            let mut world = start_world(5);
+            inject_fault(&mut world, 0);
+            inject_other_fault(&mut world, 1);
+            world.run_for(2000);
+            let count = count_timely_envelopes(&mut world, 4);
+            assert!(count < 30, "{name} and {other_name}: {count}");
+        }
+        let mut world = start_world(8);
+        inject_fault(&mut world, 0);
+        world.run_for(2000);
+        let count = count_timely_envelopes(&mut world, 4);
+        assert!(count < 30, "{name} and a hidden relay: {count}");
+    }
+}
+
+#[test]
+fn repeated_upload_keeps_its_long_delay_if_no_relay_can_know_its_first_attempt() {
     type Cause = fn(&mut World);
-    let causes: [(&str, Cause); 5] = [
+    let causes: [(&str, Cause); 4] = [
         ("no age", |world| world.retry_query = None),
-        ("older than the processes", |world| {
-            world.retry_query = Some(RetryQuery { age_s: 16 })
+        ("older than the receipts", |world| {
+            world.retry_query = Some(RetryQuery { age_s: 1 << 18 })
         }),
-        ("leaving", |world| {
-            world.relays[0].role = RelayRole::Leaving;
+        ("two neighbors restart at once", |world| {
+            (0..2).for_each(|index| world.restart_relay(index));
             world.run_for(2000);
         }),
-        ("removal", |world| {
-            world.relays[0].role = RelayRole::Removed;
-            world.run_for(2000);
-        }),
-        ("hidden relay", |world| *world = start_world(8)),
+        ("two hidden relays", |world| *world = start_world(9)),
     ];
     for (name, apply_cause) in causes {
         let mut world = start_world(6);
         apply_cause(&mut world);
         let count = count_timely_envelopes(&mut world, 4);
         assert!(count < 30, "{name}: {count}");
+    }
+}
+
+#[test]
+fn confirmed_upload_is_recognized_after_any_fault_of_its_relay() {
+    for (name, inject_fault) in FAULTS {
+        let mut world = start_world(7);
+        world.submit_envelopes(0, 0, EPOCH, false, 200);
+        world.await_answer(0).unwrap();
+        world.run_for(1000);
+        inject_fault(&mut world, 0);
+        world.run_for(TAKEOVER_MS);
+        count_timely_envelopes(&mut world, 4);
+        world.run_for(21 * DELAY_MS);
+        assert_eq!(world.count_duplicates(), 0, "{name}");
+    }
+}
+
+#[test]
+fn first_attempt_in_a_paused_relay_is_refused_after_its_retry() {
+    // The denial outlasts its ballot, and a power loss of each relay that has given it.
+    for (pause_ms, has_restarts) in [(5000, false), (700_000, false), (60_000, true)] {
+        let mut world = start_world(7);
+        world.journal_observer = Some(JournalObserver::default());
+        let end_ms = world.now_ms + pause_ms;
+        world.relays[0].paused_until_ms = end_ms;
+        world.submit_envelopes(0, 0, EPOCH, false, 200);
+        world.submit_envelopes(4, 0, EPOCH, true, 200);
+        world.await_answer(0).unwrap();
+        for index in (1..8).filter(|_| has_restarts) {
+            world.relays[index].disk.lose_power();
+            world.restart_relay(index);
+            world.run_for(2000);
+        }
+        world.run_until(end_ms + 21 * DELAY_MS);
+        assert_eq!(world.journal_observer.unwrap().duplicate_count(), 0);
+        assert_eq!(world.deliveries.len(), 200, "pause_ms={pause_ms}");
     }
 }
 
@@ -99,22 +187,24 @@ fn repeated_upload_keeps_its_long_delay_if_its_first_copy_is_on_a_relay_that_can
 }
 
 #[test]
-#[should_panic(expected = "a confirmed retry is late")]
-fn known_issue_retry_is_late_while_a_relay_is_down() {
+fn retry_is_on_time_after_all_relays_have_restarted_in_turn_and_one_is_down() {
     let mut world = start_world(7);
+    world.retry_query = Some(RetryQuery { age_s: 32 });
+    for index in 0..8 {
+        world.restart_relay(index);
+        world.run_for(2000);
+    }
     world.kill_relay(0);
-    let count = count_timely_envelopes(&mut world, 4);
-    assert_eq!(count, 200, "a confirmed retry is late");
+    assert_eq!(count_timely_envelopes(&mut world, 4), 200);
 }
 
 #[test]
-#[should_panic(expected = "a confirmed retry is late")]
-fn known_issue_retry_is_late_after_a_relay_has_restarted() {
+fn retry_is_on_time_after_a_restart_of_all_relays_from_which_one_has_not_returned() {
     let mut world = start_world(7);
-    world.restart_relay(0);
-    world.run_for(2000);
-    let count = count_timely_envelopes(&mut world, 4);
-    assert_eq!(count, 200, "a confirmed retry is late");
+    world.kill_relay(0);
+    (1..8).for_each(|index| world.restart_relay(index));
+    world.run_for(5 * TAKEOVER_MS);
+    assert_eq!(count_timely_envelopes(&mut world, 4), 200);
 }
 
 #[test]
@@ -155,5 +245,7 @@ fn retry_is_on_time_once_a_removed_relay_has_left_the_configuration() {
     world.kill_relay(7);
     world.set_configured_peer_count(4, 6);
     world.run_for(5 * TAKEOVER_MS);
+    // The lookup tolerates one missing answer, which must not be that of the removed relay.
+    world.kill_relay(0);
     assert_eq!(count_timely_envelopes(&mut world, 4), 200);
 }

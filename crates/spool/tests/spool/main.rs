@@ -14,5 +14,6 @@ mod network;
 mod pipeline;
 mod provisional;
 mod read_errors;
+mod retries;
 mod stalls;
 mod takeover;
