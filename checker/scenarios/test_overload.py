@@ -247,14 +247,15 @@ def test_relayed_flood_of_one_metric_stops_neither_the_other_metrics_nor_the_clo
 
 
 def test_relayed_flood_leaves_disk_space_to_the_next_epoch_and_drains_into_the_reserve(create_scenario):
-    """Two metrics are flooded equally, so only their epoch exceeds its share."""
+    """Two metrics are flooded equally, and both exceed their share."""
     scenario = start_small_disks(create_scenario)
     cluster = scenario.cluster
     cluster.register_metric(SECOND_FLOODED_METRIC)
-    while not has_cause(cluster, "are refused"):
-        upload_flood(scenario, FLOODED_METRIC)
-        upload_flood(scenario, SECOND_FLOODED_METRIC)
-    scenario.upload_cohort()
+    metrics = FLOODED_METRIC, SECOND_FLOODED_METRIC
+    while not all(has_cause(cluster, f"metric {metric.name},") for metric in metrics):
+        for metric in metrics:
+            upload_flood(scenario, metric)
+    check_both_paths(scenario)
     sleep_until(scenario.schedule.get_end_time(0) + 2)
     check_both_paths(scenario)
 

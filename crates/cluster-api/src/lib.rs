@@ -76,6 +76,12 @@ pub trait Cluster: Send + Sync + 'static {
     /// Returns the resource that is about to run out, if any. This is one atomic load.
     fn get_scarce_resource(&self) -> Option<ScarceResource>;
 
+    /// Returns 0 while a majority of each shard's replicas has twice `disk_reserve_mib` for new reports.
+    /// It rises to 100 at `disk_reserve_mib`, and a drain does not lower it. This is one atomic load.
+    fn get_disk_pressure_percent(&self) -> u8 {
+        0
+    }
+
     /// Writes the reports to the report log, and then commits them to any shard of their epoch. It
     /// returns within a tick after the timeout.
     async fn submit_intake(&self, submission: Submission) -> IntakeOutcome;
@@ -233,7 +239,7 @@ pub enum ScarceResource {
     /// A shard has no majority of replicas with twice the reserve of free space.
     #[error("free disk space is below twice disk_reserve_mib")]
     DiskSpace,
-    /// The same with 1.5 times the reserve. The rest is kept for the smaller epochs.
+    /// The same with 1.5 times the reserve.
     #[error("free disk space is below 1.5 times disk_reserve_mib")]
     CriticalDiskSpace,
 }

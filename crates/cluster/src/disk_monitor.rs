@@ -1,17 +1,20 @@
 //! The free space of the data disk, and what is reserved of it.
 //!
-//! Each [`DiskUse`] may take it down to its own floor. Space for result files, large reveals and running
-//! checkpoints is claimed before it is written, and the reserve file holds the first two back from other
-//! programs. A drain lowers the reserve. The shards' logs leave only a margin for the metadata.
+//! Each [`DiskUse`] may take it down to its own floor. Space for result files, large reveals, rebuilds and
+//! running checkpoints is claimed before it is written, and the reserve file holds the first two back from
+//! other programs. A drain or a rebuild lowers the reserve. The shards' logs leave only a margin for the metadata.
 
 mod drain_allowance;
 mod failures;
+mod rebuild_claim;
 
 use std::ops::Range;
 
 use asterism_cluster_api::{EpochState, NodeId, ScarceResource};
+use serde::{Deserialize, Serialize};
 
 use self::drain_allowance::DrainAllowance;
+use self::rebuild_claim::RebuildClaim;
 use crate::context::Context;
 use crate::job::Task;
 use crate::message::Ping;
@@ -38,12 +41,17 @@ const PAUSE_DELAY_MS: u64 = 500;
 const LEADERLESS_TIMEOUT_MS: u64 = 5000;
 /// The time within which the space of a truncated log is expected to be free.
 const DELETION_TIMEOUT_MS: u64 = 5000;
+/// The pressure is rounded up to a multiple of this, because each change causes pings.
+const PRESSURE_STEP_PERCENT: u64 = 5;
 
 pub(crate) struct DiskMonitor {
     configured_reserve_bytes: u64,
-    /// Lower than `configured_reserve_bytes` while an epoch drains or closes.
+    /// Lower than `configured_reserve_bytes` while an epoch drains, closes or is rebuilt.
     reserve_bytes: u64,
+    /// The reserve that new reports must leave. A rebuild does not lower it.
+    report_reserve_bytes: u64,
     drain: DrainAllowance,
+    rebuild: RebuildClaim,
     /// The last measurement of the free space, unless it has failed or the next one hangs.
     measured_bytes: Option<u64>,
     /// The size of the log writes that `measured_bytes` may not include.
@@ -57,8 +65,8 @@ pub(crate) struct DiskMonitor {
     checkpoint_bytes: u64,
     /// The time of the last write that has failed for lack of space.
     space_exhaustion_ms: Option<u64>,
-    /// `is_low` and the scarcity in the last pings.
-    announced_space: (bool, Option<ScarceResource>),
+    /// What the last pings have said.
+    announced_space: (bool, Option<ScarceResource>, SpacePing),
     /// Since when this disk has been low while one of its shards has no leader.
     leaderless_since_ms: Option<u64>,
     /// After an election, the leader needs until this time to learn which voters answer.
@@ -67,7 +75,10 @@ pub(crate) struct DiskMonitor {
     /// When this disk last had space, or the cluster was full.
     unpaused_ms: u64,
     should_pause_shards: bool,
-    is_cluster_full: bool,
+    /// Whether some shard has no majority of replicas that are not low.
+    is_cluster_low: bool,
+    /// The worst state that no majority of some shard's replicas is free of.
+    cluster_space: SpacePing,
     cluster_scarcity: Option<ScarceResource>,
     reserve_file: ReserveFile,
     spare_inodes: SpareInodes,
@@ -76,6 +87,14 @@ pub(crate) struct DiskMonitor {
     series_ms: Option<Range<u64>>,
     /// The time of the last failure that an open-file limit has caused.
     descriptor_exhaustion_ms: Option<u64>,
+}
+
+/// How much space a node has for new reports.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SpacePing {
+    /// See [`asterism_cluster_api::Cluster::get_disk_pressure_percent`].
+    pressure_percent: u8,
+    lacks_report_space: bool,
 }
 
 /// What the replicas of this node show about the need for disk space.
@@ -96,6 +115,8 @@ impl DiskMonitor {
         Self {
             configured_reserve_bytes: reserve_bytes,
             reserve_bytes,
+            report_reserve_bytes: reserve_bytes,
+            rebuild: RebuildClaim::default(),
             drain: DrainAllowance::new(reserve_bytes, reserve_file.base_bytes(), available_bytes),
             measured_bytes: Some(available_bytes),
             unmeasured_bytes: 0,
@@ -105,13 +126,14 @@ impl DiskMonitor {
             checkpoint_bytes: 0,
             freed_space_deadline_ms: 0,
             space_exhaustion_ms: None,
-            announced_space: (false, None),
+            announced_space: Default::default(),
             leaderless_since_ms: None,
             needed_until_ms: 0,
             needs_low_voter: false,
             unpaused_ms: 0,
             should_pause_shards: false,
-            is_cluster_full: false,
+            is_cluster_low: false,
+            cluster_space: SpacePing::default(),
             cluster_scarcity: None,
             spare_inodes: SpareInodes::new(reserve_file.base_bytes()),
             reserve_file,
@@ -143,14 +165,21 @@ impl DiskMonitor {
         (self.get_usable_bytes()).saturating_sub(self.max_reveal_bytes)
     }
 
+    /// Returns the unclaimed space that no rebuild will need.
+    fn get_report_bytes(&self) -> u64 {
+        let claimed_bytes = self
+            .rebuild
+            .get_claimed_bytes(self.configured_reserve_bytes);
+        self.get_unclaimed_bytes().saturating_sub(claimed_bytes)
+    }
+
     /// Returns the space that `disk_use` may still take, or `None` below its floor.
     pub fn get_headroom_bytes(&self, disk_use: DiskUse) -> Option<u64> {
-        let free_bytes = match disk_use <= DiskUse::Reports {
-            true => self.get_unclaimed_bytes(),
-            false => self.get_usable_bytes(),
+        let (free_bytes, reserve_bytes) = match disk_use <= DiskUse::Reports {
+            true => (self.get_report_bytes(), self.report_reserve_bytes),
+            false => (self.get_usable_bytes(), self.reserve_bytes),
         };
-        let floor_bytes =
-            disk_use.get_floor_bytes(self.reserve_bytes, self.configured_reserve_bytes);
+        let floor_bytes = disk_use.get_floor_bytes(reserve_bytes, self.configured_reserve_bytes);
         free_bytes.checked_sub(floor_bytes)
     }
 
@@ -163,16 +192,38 @@ impl DiskMonitor {
         self.checkpoint_bytes += size_bytes;
     }
 
-    /// Returns whether further reports could leave a majority without the space for a reveal.
-    fn lacks_reveal_space(&self) -> bool {
-        !self.is_low()
-            && !self.has_space(DiskUse::Reports, 0)
-            && self.cluster_scarcity == Some(ScarceResource::CriticalDiskSpace)
+    pub fn create_ping(&self) -> SpacePing {
+        let reserve_bytes = self.configured_reserve_bytes;
+        let missing_bytes =
+            (reserve_bytes.saturating_mul(2)).saturating_sub(self.get_report_bytes());
+        let step_bytes = (reserve_bytes / (100 / PRESSURE_STEP_PERCENT)).max(1);
+        let percent = missing_bytes
+            .div_ceil(step_bytes)
+            .saturating_mul(PRESSURE_STEP_PERCENT);
+        SpacePing {
+            pressure_percent: percent.min(100) as u8,
+            lacks_report_space: !self.has_space(DiskUse::Reports, 0),
+        }
+    }
+
+    fn describe_space(&self) -> (bool, Option<ScarceResource>, SpacePing) {
+        (self.is_low(), self.get_local_scarcity(), self.create_ping())
+    }
+
+    /// See [`asterism_cluster_api::Cluster::get_disk_pressure_percent`].
+    pub fn get_pressure_percent(&self) -> u8 {
+        self.cluster_space.pressure_percent
+    }
+
+    /// Returns whether some shard lacks a majority of replicas with space for `disk_use`, which is
+    /// [`DiskUse::Reports`] or [`DiskUse::Replica`].
+    pub fn is_cluster_full_for(&self, disk_use: DiskUse) -> bool {
+        self.is_cluster_low || disk_use == DiskUse::Reports && self.cluster_space.lacks_report_space
     }
 
     /// True if some shard lacks a majority of replicas with space for further reports.
     pub fn is_cluster_full(&self) -> bool {
-        self.is_cluster_full || self.lacks_reveal_space()
+        self.is_cluster_full_for(DiskUse::Reports)
     }
 
     /// True if this node leads a shard whose existing voters with free space are no majority.
@@ -267,6 +318,7 @@ impl DiskMonitor {
     pub fn record_log_write(&mut self, size_bytes: u64) {
         self.unmeasured_bytes += size_bytes;
         self.drain.record_write(LOG_AMPLIFICATION * size_bytes);
+        self.rebuild.record_write(LOG_AMPLIFICATION * size_bytes);
     }
 
     /// Returns whether the other nodes accept reports that this disk has no space for. Its shard
@@ -275,10 +327,17 @@ impl DiskMonitor {
         self.should_pause_shards
     }
 
+    /// Returns the space that would end the pause with a margin, once pending deletions cannot do that.
+    pub fn get_pause_deficit_bytes(&self, now_ms: u64) -> Option<u64> {
+        let target_bytes = self.reserve_bytes.saturating_add(self.reserve_bytes / 8);
+        (self.measured_bytes.is_some() && now_ms >= self.unpaused_ms + DELETION_TIMEOUT_MS)
+            .then(|| target_bytes.saturating_sub(self.get_usable_bytes()))
+    }
+
     /// Returns true if [`Self::check_space`] is due.
     pub fn poll_check(&mut self, now_ms: u64) -> bool {
         self.check_interval.poll_due(now_ms, CHECK_INTERVAL_MS)
-            || self.announced_space != (self.is_low(), self.get_local_scarcity())
+            || self.announced_space != self.describe_space()
     }
 
     /// Starts a measurement, and acts on the last one, so that one that hangs blocks nothing.
@@ -314,10 +373,14 @@ impl DiskMonitor {
         if self.has_checkpoint_space(0) {
             self.freed_space_deadline_ms = now_ms + DELETION_TIMEOUT_MS;
         }
-        self.reserve_bytes = if is_closing || has_epoch(|record| record.drain.is_some()) {
+        if let Some(metadata) = sync.metadata() {
+            self.rebuild.update_from(metadata, context.node_id);
+        }
+        let is_ending = is_closing || has_epoch(|record| record.drain.is_some());
+        self.reserve_bytes = if is_ending || has_epoch(EpochRecord::is_rebuilding) {
             if !is_closing {
                 // A minority of low disks pauses instead.
-                let is_cluster_short = self.is_cluster_full
+                let is_cluster_short = self.is_cluster_low
                     || self.cluster_scarcity == Some(ScarceResource::CriticalDiskSpace);
                 (self.drain).extend_if_stopped(self.get_unclaimed_bytes(), is_cluster_short);
             }
@@ -330,6 +393,10 @@ impl DiskMonitor {
                 });
             }
             self.configured_reserve_bytes
+        };
+        self.report_reserve_bytes = match is_ending {
+            true => self.reserve_bytes,
+            false => self.configured_reserve_bytes,
         };
         // A reveal that has started claims more than is free, or has failed before it could say so.
         let holds_reveal_space = self.has_space(DiskUse::Reports, 0)
@@ -353,7 +420,7 @@ impl DiskMonitor {
         let held_bytes = self.reserve_file.get_fixed_bytes(&inputs);
         self.spare_inodes.update_count(context, held_bytes);
 
-        let space = (self.is_low(), self.get_local_scarcity());
+        let space = self.describe_space();
         if space.0 != self.announced_space.0 {
             tracing::warn!(
                 inputs.available_bytes,
@@ -368,7 +435,7 @@ impl DiskMonitor {
             peers.request_pings();
         }
         self.update_cluster_space(context, sync, peers);
-        if self.poll_own_vote(now_ms, demand) || !self.is_low() || self.is_cluster_full {
+        if self.poll_own_vote(now_ms, demand) || !self.is_low() || self.is_cluster_low {
             self.unpaused_ms = now_ms;
         }
         self.should_pause_shards = now_ms >= self.unpaused_ms + PAUSE_DELAY_MS;
@@ -399,20 +466,37 @@ impl DiskMonitor {
     }
 
     fn update_cluster_space(&mut self, context: &Context, sync: &MetadataSync, peers: &PeerTable) {
-        let lacks_majority = |is_local_low: bool, is_peer_low: &dyn Fn(&Ping) -> bool| {
-            is_any_shard_full(context, sync, peers, |node| {
+        let find_level = |local_level: u8, get_peer_level: &dyn Fn(&Ping) -> u8| {
+            find_majority_level(context, sync, peers, |node| {
                 match peers.get_ping(node, context.now_ms()) {
-                    Some((ping, _)) => Some(is_peer_low(ping)),
-                    None => (node == context.node_id).then_some(is_local_low),
+                    Some((ping, _)) => Some(get_peer_level(ping)),
+                    None => (node == context.node_id).then_some(local_level),
                 }
             })
+        };
+        let lacks_majority = |is_local_low: bool, is_peer_low: &dyn Fn(&Ping) -> bool| {
+            find_level(is_local_low.into(), &|ping| is_peer_low(ping).into()) > 0
         };
         let mut pings = (peers.iterate_nodes())
             .filter(|&node| !sync.is_removed(node))
             .filter_map(|node| peers.get_ping(node, context.now_ms()));
-        self.is_cluster_full = self.needs_low_voter
+        self.is_cluster_low = self.needs_low_voter
             || pings.any(|(ping, _)| ping.needs_low_voter)
             || lacks_majority(self.is_low(), &|ping| ping.is_disk_low);
+        let local = self.create_ping();
+        self.cluster_space = SpacePing {
+            // Release 0.4.0-dev sends only the scarcity.
+            pressure_percent: find_level(local.pressure_percent, &|ping| {
+                ping.space.pressure_percent.max(match ping.disk_scarcity {
+                    None => 0,
+                    Some(ScarceResource::CriticalDiskSpace) => 50 + PRESSURE_STEP_PERCENT as u8,
+                    Some(_) => PRESSURE_STEP_PERCENT as u8,
+                })
+            }),
+            lacks_report_space: lacks_majority(local.lacks_report_space, &|ping| {
+                ping.space.lacks_report_space
+            }),
+        };
         let levels = [ScarceResource::CriticalDiskSpace, ScarceResource::DiskSpace];
         self.cluster_scarcity = levels.into_iter().find(|&level| {
             lacks_majority(self.get_local_scarcity() >= Some(level), &|ping| {
@@ -439,23 +523,28 @@ impl DiskMonitor {
     }
 }
 
-/// `is_low` returns `None` for a node that is down.
-fn is_any_shard_full(
+/// Returns the highest level that some shard has no majority of replicas below. `get_level` returns 0
+/// for a node with enough space, and `None` for one that is down.
+fn find_majority_level(
     context: &Context,
     sync: &MetadataSync,
     peers: &PeerTable,
-    is_low: impl Fn(NodeId) -> Option<bool> + Copy,
-) -> bool {
+    get_level: impl Fn(NodeId) -> Option<u8> + Copy,
+) -> u8 {
     let mut nodes = peers.iterate_nodes().chain([context.node_id]);
-    if !nodes.any(|node| is_low(node) == Some(true)) {
-        return false;
+    if !nodes.any(|node| get_level(node) > Some(0)) {
+        return 0;
     }
     let metadata = sync.metadata().into_iter();
     let epochs = metadata.flat_map(|metadata| metadata.iterate_live_epochs());
-    epochs.flat_map(|(_, record)| &record.shards).any(|shard| {
-        let states = shard.placement.replicas.iter().copied().map(is_low);
-        let writable_count = states.clone().filter(|&state| state == Some(false)).count();
-        writable_count < raft::majority(states.len())
-            && states.into_iter().any(|state| state == Some(true))
-    })
+    let levels = epochs
+        .flat_map(|(_, record)| &record.shards)
+        .filter_map(|shard| {
+            let replicas = &shard.placement.replicas;
+            let mut levels = Vec::from_iter(replicas.iter().copied().filter_map(get_level));
+            levels.sort_unstable();
+            levels.truncate(raft::majority(replicas.len()));
+            levels.pop()
+        });
+    levels.max().unwrap_or(0)
 }

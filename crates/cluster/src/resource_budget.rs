@@ -38,7 +38,7 @@ pub(crate) enum DiskUse {
     /// The reports of an epoch above its share.
     LargeEpoch,
     Reports,
-    /// The log of a replica that its shard can do without.
+    /// The replay of a rebuild, and the log of a replica that its shard can do without.
     Replica,
     /// What accepted reports cause: the shards' backlogs, compactions and snapshots.
     AcceptedWork,

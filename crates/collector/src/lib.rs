@@ -42,7 +42,8 @@ use tokio_util::task::AbortOnDropHandle;
 pub use crate::config::CollectorConfig;
 use crate::ingest::admission::Admission;
 use crate::ingest::catalog::SharedCatalog;
-use crate::ingest::fair_share::{FlowAccounts, maintain_accounts};
+use crate::ingest::disk_shares::{DiskAccounts, follow_sealed_sizes};
+use crate::ingest::fair_share::{CreditAccounts, maintain_accounts};
 use crate::ingest::replay::open_replay_batches;
 pub use crate::key_file::{KeyEntry, KeyFile, generate_ohttp_key_file, generate_signing_key_file};
 use crate::metrics::CollectorMetrics;
@@ -84,7 +85,8 @@ pub fn start_collector(
     listener.register_metrics(registry);
     let context = Arc::new(Context {
         admission: Admission::new(&config),
-        flow_accounts: FlowAccounts::default(),
+        credit_accounts: CreditAccounts::default(),
+        disk_accounts: DiskAccounts::default(),
         metrics: CollectorMetrics::new(registry),
         runtime: tokio::runtime::Handle::current(),
         cluster,
@@ -99,6 +101,7 @@ pub fn start_collector(
         tokio::spawn(poller.poll_replicas()),
         tokio::spawn(catalog.clone().follow_cluster()),
         tokio::spawn(maintain_accounts(context.clone())),
+        tokio::spawn(follow_sealed_sizes(context.clone())),
     ]
     .map(AbortOnDropHandle::new);
     // A replay leaves half of the threads' cores to the live traffic.
@@ -221,7 +224,8 @@ struct Context {
     config: CollectorConfig,
     cluster: Arc<dyn Cluster>,
     admission: Admission,
-    flow_accounts: FlowAccounts,
+    credit_accounts: CreditAccounts,
+    disk_accounts: DiskAccounts,
     metrics: CollectorMetrics,
     /// Runs everything except connections and intakes.
     runtime: tokio::runtime::Handle,

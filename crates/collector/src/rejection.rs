@@ -50,7 +50,7 @@ pub(crate) enum Rejection {
     ComputeQueueFull,
     #[error("the collector's process was paused, so it cannot meet the request's deadline")]
     Paused,
-    #[error("epoch {0} exceeds its share while {resource}", resource = ScarceResource::CriticalDiskSpace)]
+    #[error("a metric of epoch {0} exceeds its share while {resource}", resource = ScarceResource::CriticalDiskSpace)]
     EpochShareExceeded(Epoch),
     #[error("metric_id {0} exceeds its share in epoch {1} while {2}")]
     ShareExceeded(MetricId, Epoch, ScarceResource),

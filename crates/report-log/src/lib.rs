@@ -6,6 +6,7 @@
 #[cfg(feature = "backends")]
 mod backends;
 mod keys;
+mod masked_size;
 mod memory_store;
 mod object;
 mod scanner;
@@ -16,6 +17,7 @@ mod stream;
 #[cfg(feature = "backends")]
 pub use backends::{DEFAULT_REGION, ReportLogConfig, S3Config, UnsuitableBucket};
 pub use keys::is_epoch_object_key;
+pub use masked_size::MaskedSize;
 pub use memory_store::MemoryStore;
 pub use object::{ObjectError, ObjectHeader, UnsealedObject, decode_header, open_object};
 pub use scanner::{LogScanner, StreamEnd};

@@ -5,7 +5,7 @@
 //! | 4 | `ASRL` |
 //! | 1 | The version, 1 |
 //! | 4 | The length of the header, big-endian |
-//! | | The [`ObjectHeader`], in postcard |
+//! | | The [`ObjectHeader`], in postcard, and then the 8 bytes of its [`MaskedSize`] if it has one |
 //! | 4 | The CRC-32 of the bytes so far, so that the header is checked without the key |
 //! | | The reports, framed as in a batch, under AES-256-GCM with all earlier bytes as associated data |
 //! | 16 | The authentication tag |
@@ -18,6 +18,7 @@ use aws_lc_rs::{aead, hkdf};
 use bytes::{Buf, Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 
+use crate::masked_size::MaskedSize;
 use crate::stream::{ObjectId, StreamSummary};
 
 const MAGIC: &[u8; 4] = b"ASRL";
@@ -25,7 +26,7 @@ const VERSION: u8 = 1;
 const HEADER_OFFSET: usize = 9;
 const CHECKSUM_SIZE_BYTES: usize = 4;
 
-/// The unencrypted part of an object. It depends on no report's content.
+/// The unencrypted part of an object. It shows nothing of a report's content.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ObjectHeader {
     /// Binds the object to its key.
@@ -34,6 +35,9 @@ pub struct ObjectHeader {
     pub metric_count: u32,
     /// The commits of the stream so far.
     pub summary: StreamSummary,
+    /// Absent from objects with secrets, and from those of release 0.4.0-dev, which ignores it.
+    #[serde(skip)]
+    pub intake_size: Option<MaskedSize>,
 }
 
 /// Why an object cannot be read.
@@ -76,7 +80,8 @@ impl UnsealedObject {
             epoch_key,
             batches,
         } = self;
-        let encoded = postcard::to_stdvec(header).expect("every sequence has a known length");
+        let mut encoded = postcard::to_stdvec(header).expect("every sequence has a known length");
+        encoded.extend(header.intake_size.iter().flat_map(|size| size.bytes));
         let reports_offset = HEADER_OFFSET + encoded.len() + CHECKSUM_SIZE_BYTES;
         let reports_bytes = self.get_reports_bytes();
         let size_bytes = reports_offset + reports_bytes + aead::MAX_TAG_LEN;
@@ -145,8 +150,10 @@ fn split_header(id: ObjectId, object: &[u8]) -> Result<(ObjectHeader, usize), Ob
     if version != VERSION {
         return Err(ObjectError::UnknownVersion(version));
     }
-    let header: ObjectHeader =
-        postcard::from_bytes(&checked[HEADER_OFFSET..]).map_err(|_| ObjectError::DamagedHeader)?;
+    let (mut header, trailer): (ObjectHeader, _) =
+        postcard::take_from_bytes(&checked[HEADER_OFFSET..])
+            .map_err(|_| ObjectError::DamagedHeader)?;
+    header.intake_size = (trailer.first_chunk()).map(|&bytes| MaskedSize { id, bytes });
     if header.id != id {
         return Err(ObjectError::WrongKey(header.id));
     }
@@ -197,6 +204,7 @@ mod tests {
         let header = ObjectHeader {
             id: ID,
             metric_count: 8,
+            intake_size: None,
             summary,
         };
         let batches = [&b"\0\x05first"[..], b"\0\x06second"].map(Bytes::from);
@@ -224,6 +232,27 @@ mod tests {
             open_object(ID, &EPOCH_KEY, object),
             Ok((header, expected_reports))
         );
+    }
+
+    #[test]
+    fn intake_size_follows_the_header_and_needs_the_epoch_key() {
+        let (mut header, _) = create_object();
+        header.intake_size = Some(MaskedSize::new(ID, &EPOCH_KEY, 1000));
+        let object = UnsealedObject {
+            header,
+            epoch_key: EPOCH_KEY,
+            batches: Vec::new(),
+        };
+        let object = object.seal();
+        assert_eq!(
+            hex::encode(&object[..29]),
+            "4153524c01000000140309010802010102010405060d785fb741d8cfb3"
+        );
+        let size = decode_header(ID, &object).unwrap().intake_size.unwrap();
+        assert_eq!(size.unmask_size(&EPOCH_KEY), Some(1000));
+        assert_eq!(size.unmask_size(&[0; 32]), None);
+        let next_size = MaskedSize::new(ObjectId { sequence: 2, ..ID }, &EPOCH_KEY, 1000);
+        assert_ne!(next_size.bytes, size.bytes);
     }
 
     #[test]

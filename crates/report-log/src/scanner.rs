@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use asterism_protocol::Epoch;
 
+use crate::masked_size::MaskedSize;
 use crate::object::{ObjectError, decode_header};
 use crate::store::{StoreRequest, StoreResponse};
 use crate::stream::{ObjectId, StreamId, StreamSummary, format_log_prefix, format_stream_prefix};
@@ -20,6 +21,8 @@ pub struct StreamEnd {
     pub object_count: u64,
     /// Its summary, which covers the whole stream.
     pub summary: Result<StreamSummary, ObjectError>,
+    /// See [`crate::ObjectHeader::intake_size`].
+    pub intake_size: Option<MaskedSize>,
 }
 
 /// Execute [`Self::create_request`] and pass its response to [`Self::handle_response`], until there
@@ -125,7 +128,9 @@ impl LogScanner {
                     _ => Default::default(),
                 };
                 let sequence = id.sequence - unreadable_count;
-                let summary = decode_header(ObjectId { sequence, ..id }, &object).map(|header| {
+                let header = decode_header(ObjectId { sequence, ..id }, &object);
+                let intake_size = header.as_ref().ok().and_then(|own| own.intake_size);
+                let summary = header.map(|header| {
                     let mut summary = header.summary;
                     // No known position covers the unreadable objects.
                     (sequence..id.sequence).for_each(|own| summary.append_object(own + 1));
@@ -134,6 +139,7 @@ impl LogScanner {
                 let end = StreamEnd {
                     object_count: id.sequence.saturating_add(1),
                     summary,
+                    intake_size,
                 };
                 self.streams.insert(id.stream, end);
                 let sequence = u64::MAX;
@@ -182,6 +188,7 @@ mod tests {
                     header: ObjectHeader {
                         id,
                         metric_count: 0,
+                        intake_size: None,
                         summary: StreamSummary::new(sequence as u32),
                     },
                     epoch_key: [0; 32],
@@ -197,6 +204,7 @@ mod tests {
         }
         let expected = COUNTS.map(|object_count| StreamEnd {
             object_count,
+            intake_size: None,
             summary: Ok(StreamSummary::new(object_count as u32 - 1)),
         });
         assert_eq!(

@@ -44,7 +44,7 @@ pub enum ShardQuery {
     },
     /// Requests the progress of all work that a report causes.
     BarrierProgress,
-    /// Requests the size of all layers that each metric has stored sealed. A reveal does not lower it.
+    /// Requests the size of the layers that each metric stores sealed, and of one layer for each row.
     SealedSizes,
 }
 

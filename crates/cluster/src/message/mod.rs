@@ -21,6 +21,7 @@ pub(crate) use rollback::{Evidence, RollbackPing, RollbackRisk, UnverifiedVote, 
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::Checkpoint;
+use crate::disk_monitor::SpacePing;
 use crate::history::{CheckRequest, CheckResult, Dependencies};
 use crate::ids::{DiskId, LogId, LogPositions, RaftGroupId, ReplicaId};
 use crate::metadata::{
@@ -291,6 +292,11 @@ pub(crate) struct Ping {
     pub link_penalty: u16,
     #[serde(default, with = "asterism_storage::since_v6")]
     pub store: StorePing,
+    #[serde(default, with = "asterism_storage::since_v6")]
+    pub space: SpacePing,
+    /// See [`crate::replica::ReplicaSet::list_replaceable_sizes`].
+    #[serde(default, with = "asterism_storage::since_v6")]
+    pub replaceable_sizes_bytes: BTreeMap<RaftGroupId, u64>,
 }
 
 /// What a replica that makes progress tells the other replicas of its group.

@@ -51,6 +51,9 @@ pub(crate) struct RebuildRecord {
     /// True once the operator has given up the unreadable objects that this generation lacks.
     #[serde(default, with = "asterism_storage::since_v6")]
     skips_unreadable_objects: bool,
+    /// See [`EpochRecord::get_unreplayed_bytes`].
+    #[serde(default, with = "asterism_storage::since_v6")]
+    unreplayed_bytes: Option<u64>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,6 +94,8 @@ pub(crate) struct ReplayProgress {
     pub is_finished: bool,
     #[serde(default, with = "asterism_storage::since_v6")]
     pub has_unopened_object: bool,
+    #[serde(default, with = "asterism_storage::since_v6")]
+    pub unreplayed_bytes: Option<u64>,
 }
 
 /// Any node may propose these from an earlier version, so each applies to any state.
@@ -193,6 +198,11 @@ impl EpochRecord {
         self.is_rebuilding().then_some(self.rebuild.percent)
     }
 
+    /// Returns the size of the intakes that a rebuild has yet to commit, once it has scanned the log.
+    pub fn get_unreplayed_bytes(&self) -> Option<u64> {
+        (self.rebuild.unreplayed_bytes).filter(|_| !self.is_restart_due())
+    }
+
     /// Returns whether a replay is due for another reason than the close.
     pub fn may_lack_commits(&self) -> bool {
         self.blocks_reads() || self.get_replay_state() == ReplayState::Stalled
@@ -277,6 +287,9 @@ impl EpochRecord {
         let rebuild = &mut self.rebuild;
         merge_counts(&mut rebuild.replayed_counts, &progress.replayed_counts);
         rebuild.positions.merge(&progress.positions);
+        if rebuild.state == ReplayState::Rebuilding {
+            rebuild.unreplayed_bytes = progress.unreplayed_bytes.or(rebuild.unreplayed_bytes);
+        }
         // Only a rebuild or a suspected rollback needs the objects. Otherwise the shards have them.
         self.has_lost_reports |= progress.has_damage && rebuild.state != ReplayState::Idle;
         // But nothing shows that for one that cannot be opened. A lost history may have had another key.

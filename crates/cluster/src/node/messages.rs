@@ -19,6 +19,7 @@ use crate::peers::{self, FrameHeader};
 use crate::recovery::{RecoveryRequest, RecoveryResponse};
 use crate::replica::IntakeRequest;
 use crate::requests;
+use crate::resource_budget::DiskUse;
 
 /// What arrives.
 impl Node {
@@ -232,7 +233,7 @@ impl Node {
                 is_deferrable,
                 key_positions,
             } => {
-                replicas.check_intake_space(&self.disk, group)?;
+                replicas.check_intake_space(&self.disk, group, DiskUse::Reports)?;
                 let metrics = &self.sync.metadata().ok_or(Unavailable::NotReady)?.metrics;
                 let request = IntakeRequest {
                     metric_count,
@@ -333,7 +334,7 @@ impl Node {
                 let record = (input.group.epoch()).and_then(|epoch| metadata.epochs.get(&epoch));
                 // Reads wait for a check, and only the close frees space. Both replay a few objects.
                 if record.is_none_or(|own| own.is_rebuilding()) {
-                    replicas.check_intake_space(&self.disk, input.group)?;
+                    replicas.check_intake_space(&self.disk, input.group, DiskUse::Replica)?;
                 }
                 let metrics = &metadata.metrics;
                 (replicas.wake_replica(input.group)?)

@@ -305,6 +305,11 @@ impl Node {
         self.disk.cluster_scarcity().or(credit)
     }
 
+    /// See [`asterism_cluster_api::Cluster::get_disk_pressure_percent`].
+    pub fn get_disk_pressure_percent(&self) -> u8 {
+        self.disk.get_pressure_percent()
+    }
+
     /// Returns false once this node confirms that it has no sealed data or secret of `epoch`.
     pub fn may_store_epoch(&self, epoch: Epoch) -> bool {
         let mut logged_epochs = self.log_writer.iterate_stored_epochs(&self.sync);
@@ -341,6 +346,13 @@ impl Node {
             let demand = (self.replicas).describe_demand(context, &self.peers, &self.disk);
             self.disk
                 .check_space(context, &self.sync, &mut self.peers, &demand);
+            (self.replicas).reclaim_space(
+                context,
+                &mut self.state,
+                &self.sync,
+                &self.peers,
+                &self.disk,
+            );
         }
         if self.peers.poll_ping_interval(now_ms) {
             self.peers

@@ -156,6 +156,7 @@ impl Coordinator {
                 plan.has_damage |= report.has_damage;
                 plan.has_unopened_object |= report.has_unopened_object;
                 plan.finish_range(&range);
+                plan.record_intake_size(&range, report.intake_bytes);
                 run.last_success_ms = now_ms;
                 if !report.unreadable_objects.is_empty() {
                     // Another node may be able to read them.
@@ -372,6 +373,8 @@ impl Run {
             is_finished,
             has_unopened_object: metadata.supports_v6()
                 && plan.is_some_and(|plan| plan.has_unopened_object),
+            unreplayed_bytes: (plan.filter(|_| metadata.supports_v6()))
+                .map(ReplayPlan::compute_unreplayed_bytes),
         };
         if metadata.is_changed_by(&progress) {
             context.commit_rebuild_change(RebuildChange::RecordProgress(Box::new(progress)));

@@ -63,6 +63,9 @@ pub(crate) struct ReplayReport {
     /// True if an object exists, but cannot be decoded or decrypted.
     #[serde(default, with = "asterism_storage::since_v6")]
     has_unopened_object: bool,
+    /// The size of the stream's intakes up to the end of the assignment, or 0 if it is unknown.
+    #[serde(default, with = "asterism_storage::since_v6")]
+    intake_bytes: u64,
 }
 
 /// Asks the leader of a shard to commit an intake or secrets from the log.

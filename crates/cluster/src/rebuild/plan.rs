@@ -20,6 +20,10 @@ pub(super) struct ReplayPlan {
     assignment_size: u64,
     /// They are replayed first, so that the collectors open most layers.
     secret_streams: BTreeSet<StreamId>,
+    /// The size of the intakes of each stream that this generation replays as a whole.
+    intake_sizes_bytes: BTreeMap<StreamId, u64>,
+    /// The same for the objects below a sequence, at the end of each finished assignment.
+    prefix_sizes_bytes: BTreeMap<(StreamId, u64), u64>,
     /// The commits of all objects that are neither pending nor assigned.
     pub positions: Dependencies,
     pub has_damage: bool,
@@ -35,6 +39,7 @@ impl ReplayPlan {
             |end: &StreamEnd| (end.summary.as_ref()).is_ok_and(|own| own.uncommitted.is_empty());
         let secret_streams = ends.iter().filter(|(_, end)| has_secrets(end));
         let secret_streams = BTreeSet::from_iter(secret_streams.map(|(&stream, _)| stream));
+        let mut intake_sizes_bytes = BTreeMap::new();
         let mut streams = Vec::from_iter(ends);
         streams.sort_by_key(|(stream, _)| !secret_streams.contains(stream));
         for (&stream, end) in streams {
@@ -43,6 +48,9 @@ impl ReplayPlan {
             for (shard, position) in summary.iter().flat_map(|own| own.iterate_positions()) {
                 positions.insert(shard, position);
             }
+            let size = end.intake_size.filter(|_| summary.is_none());
+            let size_bytes = size.and_then(|own| own.unmask_size(&record.hash_key));
+            intake_sizes_bytes.extend(size_bytes.map(|size_bytes| (stream, size_bytes)));
             let all_objects = 0..end.object_count;
             let ranges = summary.map_or(std::slice::from_ref(&all_objects), |own| &own.uncommitted);
             let first = record.get_replayed_count(stream);
@@ -66,6 +74,8 @@ impl ReplayPlan {
             assigned: Vec::new(),
             assignment_size: (pending_count / 16).clamp(ASSIGNMENT_SIZE.0, ASSIGNMENT_SIZE.1),
             secret_streams,
+            intake_sizes_bytes,
+            prefix_sizes_bytes: BTreeMap::new(),
             positions,
             has_damage,
             has_unopened_object: false,
@@ -113,6 +123,24 @@ impl ReplayPlan {
             (counts.entry(*stream)).and_modify(|count| *count = range.start.min(*count));
         }
         counts
+    }
+
+    /// Takes the size of the stream's intakes up to the end of a finished `range`.
+    pub fn record_intake_size(&mut self, (stream, range): &ObjectRange, size_bytes: u64) {
+        (self.prefix_sizes_bytes).insert((*stream, range.end), size_bytes);
+    }
+
+    /// Returns the size of the intakes that follow each stream's committed prefix.
+    pub fn compute_unreplayed_bytes(&self) -> u64 {
+        let counts = self.list_replayed_counts();
+        let streams = (self.intake_sizes_bytes.iter())
+            .filter(|(stream, _)| counts[stream] < self.object_counts[stream]);
+        let sizes_bytes = streams.map(|(&stream, size_bytes)| {
+            let mut prefixes =
+                (self.prefix_sizes_bytes).range((stream, 0)..=(stream, counts[&stream]));
+            size_bytes.saturating_sub(prefixes.next_back().map_or(0, |(_, &size)| size))
+        });
+        sizes_bytes.sum()
     }
 
     pub fn compute_percent(&self) -> u8 {

@@ -191,6 +191,7 @@ impl SecretStream {
         let header = ObjectHeader {
             id,
             metric_count: 0,
+            intake_size: None,
             summary: StreamSummary::new(self.generation),
         };
         let create_request = move || {

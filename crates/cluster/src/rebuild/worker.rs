@@ -155,6 +155,9 @@ impl Worker {
         let header = (object.as_ref()).and_then(|object| decode_header(id, object).ok());
         let result = header.zip(object).and_then(|(header, object)| {
             if !has_secrets(&header) {
+                let size_bytes =
+                    (header.intake_size).and_then(|own| own.unmask_size(&record.hash_key));
+                task.report.intake_bytes = task.report.intake_bytes.max(size_bytes.unwrap_or(0));
                 task.read_objects.push_back((id, object));
                 return Some(());
             }

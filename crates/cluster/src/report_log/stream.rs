@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use asterism_protocol::Epoch;
 use asterism_report_log::{
-    ObjectHeader, ObjectId, StoreRequest, StreamId, StreamSummary, UnsealedObject,
+    MaskedSize, ObjectHeader, ObjectId, StoreRequest, StreamId, StreamSummary, UnsealedObject,
 };
 
 use super::admission::PendingIntake;
@@ -42,6 +42,8 @@ pub(super) struct Stream {
     write: Option<Write>,
     /// The store has the objects below this sequence.
     logged_count: u64,
+    /// The size of the intakes of all objects so far.
+    intake_bytes: u64,
     record: DesiredRecord,
 }
 
@@ -83,6 +85,7 @@ impl Stream {
             summary: Rc::new(StreamSummary::new(generation).into()),
             write: None,
             logged_count: 0,
+            intake_bytes: 0,
             record: DesiredRecord::new(generation),
         }
     }
@@ -115,12 +118,17 @@ impl Stream {
     ) {
         self.summary.borrow_mut().append_object(self.logged_count);
         let metric_counts = (intakes.iter()).map(|pending| pending.submission.metric_count);
+        for pending in &intakes {
+            self.intake_bytes += pending.submission.intake.len() as u64;
+        }
+        let id = ObjectId {
+            epoch,
+            stream: self.id,
+            sequence: self.logged_count,
+        };
         let header = ObjectHeader {
-            id: ObjectId {
-                epoch,
-                stream: self.id,
-                sequence: self.logged_count,
-            },
+            id,
+            intake_size: Some(MaskedSize::new(id, &epoch_key, self.intake_bytes)),
             metric_count: metric_counts.max().unwrap_or(0),
             summary: self.summary.borrow().clone(),
         };

@@ -27,6 +27,7 @@ pub(super) type Input = Box<dyn FnOnce() -> Event + Send>;
 pub(super) struct Backpressure {
     cause: AtomicCell<Option<Unavailable>>,
     scarce_resource: AtomicCell<Option<ScarceResource>>,
+    disk_pressure_percent: AtomicCell<u8>,
 }
 
 impl Backpressure {
@@ -38,6 +39,7 @@ impl Backpressure {
     pub fn update_from(&self, node: &Node) {
         self.cause.store(node.get_backpressure());
         self.scarce_resource.store(node.get_scarce_resource());
+        (self.disk_pressure_percent).store(node.get_disk_pressure_percent());
     }
 }
 
@@ -98,6 +100,10 @@ impl Cluster for ClusterHandle {
 
     fn get_scarce_resource(&self) -> Option<ScarceResource> {
         self.backpressure.scarce_resource.load()
+    }
+
+    fn get_disk_pressure_percent(&self) -> u8 {
+        self.backpressure.disk_pressure_percent.load()
     }
 
     async fn submit_intake(&self, submission: Submission) -> IntakeOutcome {

@@ -83,8 +83,8 @@ impl Inspector<'_> {
             add_cause(
                 CauseCode::DiskFull,
                 "Reports are refused, because a shard has no majority of replicas whose free \
-                 space is above disk_reserve_mib, after twice the size of the published rows and of \
-                 the large sealed groups",
+                 space is above disk_reserve_mib, after twice the size of the published rows, of \
+                 the large sealed groups, and of what a rebuild has yet to replay",
             );
         } else if self.disk.is_low() {
             add_cause(

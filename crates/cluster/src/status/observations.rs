@@ -34,6 +34,8 @@ impl Inspector<'_> {
             confirmed_ms: self.clock.get_confirmed_ms(),
             is_disk_low: self.disk.is_low(),
             disk_scarcity: self.disk.get_local_scarcity(),
+            space: self.disk.create_ping(),
+            replaceable_sizes_bytes: BTreeMap::new(),
             needs_low_voter: self.disk.needs_low_voter(),
             complete_results_version: self.results.get_complete_version(self.sync),
             replica_progress: self
@@ -58,7 +60,12 @@ impl Inspector<'_> {
             let ping = Ping {
                 rollback_check,
                 report: is_observer.then(|| report.clone()),
-
+                replaceable_sizes_bytes: (self.replicas).list_replaceable_sizes(
+                    self.context,
+                    self.peers,
+                    self.disk,
+                    node,
+                ),
                 ..template.clone()
             };
             (node, Box::new(ping))

@@ -112,7 +112,7 @@ impl IntakeQueue {
         deadline: Option<Instant>,
     ) -> PendingOutcome {
         let runtime = Handle::current();
-        (self.context.flow_accounts).charge_credit(self.epoch, sealed_layers);
+        (self.context.credit_accounts).charge_layers(self.epoch, sealed_layers);
         let mut state = self.state.lock();
         let payload_bytes = state.last_payload_bytes.max(payload.len());
         let intake = state
@@ -199,7 +199,7 @@ impl IntakeQueue {
                 .observe(intake.created_at.elapsed().as_secs_f64());
             if outcome == IntakeOutcome::Accepted {
                 metrics.acknowledged_reports.inc_by(counts.reports);
-                (self.context.flow_accounts).charge_disk_space(self.epoch, &intake.sealed_layers);
+                (self.context.disk_accounts).charge_layers(self.epoch, &intake.sealed_layers);
             }
             for (runtime, thread, cell) in intake.outcomes {
                 runtime.spawn(async move { cell.set(outcome) });

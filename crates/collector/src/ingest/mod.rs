@@ -2,6 +2,7 @@
 
 pub(crate) mod admission;
 pub(crate) mod catalog;
+pub(crate) mod disk_shares;
 pub(crate) mod envelopes;
 pub(crate) mod fair_share;
 pub(crate) mod intake_queue;
@@ -108,7 +109,7 @@ impl Collector {
             pending?.wait_for_commit().await
         };
         let result = result.await;
-        if let Err(Rejection::ShareExceeded(..) | Rejection::EpochShareExceeded(_)) = result {
+        if let Err(Rejection::ShareExceeded(..)) = result {
             Box::pin(sleep(MIN_REFUSAL_DELAY)).await;
         }
         let metrics = &self.context.metrics;
@@ -142,6 +143,7 @@ impl Collector {
         min_revision: u32,
     ) -> Result<Vec<ReportStatus>, Rejection> {
         let (deadline, timeout) = (body.deadline, source.get_timeout());
+        Box::pin(self.context.wait_for_sealed_sizes()).await;
         let key_deadline = (Instant::now() + PENDING_KEY_TIMEOUT).min(deadline - timeout / 2);
         loop {
             // The permit comes first, so that the layers of earlier batches are counted.
@@ -219,9 +221,7 @@ impl Collector {
                     reports.push(report);
                     indexes.push(index as u32);
                 }
-                Err(
-                    rejection @ (Rejection::ShareExceeded(..) | Rejection::EpochShareExceeded(_)),
-                ) => {
+                Err(rejection @ Rejection::ShareExceeded(..)) => {
                     let (_, indexes) = refused_part.get_or_insert((Err(rejection), Vec::new()));
                     indexes.push(index as u32);
                 }

@@ -180,7 +180,7 @@ impl Collector {
                 view.list_carried_epochs(query.epoch),
                 revision.unwrap_or(view.revision),
                 view.select_verdict(&query, revision),
-                (self.context.find_excess_flows()).plan_deferral(view, &query)?,
+                self.context.plan_deferral(view, &query)?,
             ))
         });
         let precondition = opener.as_ref().map(drop).map_err(|&rejection| rejection);

@@ -167,6 +167,8 @@ pub struct ScriptedShards {
     /// Commits wait while this is true.
     pub is_paused: watch::Sender<bool>,
     pub is_feed_down: Mutex<bool>,
+    /// Replaces the sealed sizes of each shard of an epoch.
+    pub sealed_sizes: Mutex<BTreeMap<Epoch, Vec<u64>>>,
 }
 
 impl ScriptedShards {
@@ -198,6 +200,11 @@ impl Shards for ScriptedShards {
     }
 
     fn read_shard(&self, epoch: Epoch, shard: ShardId, query: ShardQuery) -> Option<ShardResponse> {
+        if let (ShardQuery::SealedSizes, Some(sizes)) =
+            (&query, self.sealed_sizes.lock().get(&epoch))
+        {
+            return Some(ShardResponse::SealedSizes(sizes.clone()));
+        }
         (!*self.is_feed_down.lock()).then(|| self.lock_epoch(epoch).execute_query(shard, &query))
     }
 }

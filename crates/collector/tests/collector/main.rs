@@ -2,6 +2,7 @@
 
 mod admission;
 mod fixture;
+mod floods;
 mod mixing;
 mod mock_cluster;
 mod oblivious;

@@ -9,7 +9,7 @@ use asterism_envelope::{
     EpochConfiguration, RELAY_SYNC_PATH, RelayDirective, RelaySync, SigningKey, TIME_HEADER,
     UploadLayout, VERDICT_HEADER,
 };
-use asterism_protocol::{Epoch, Slot};
+use asterism_protocol::{Epoch, Schedule, Slot};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use reqwest::{RequestBuilder, Response};
@@ -19,6 +19,7 @@ use crate::fixture::{
     Fixture, GRACE_EPOCH, METRICS, Measurement, RELAY_TOKEN, SUBMITTER_TOKEN, assert_problem,
     create_report, encode_batch, wait_until, write_temporary_file,
 };
+use crate::floods::{create_singletons, set_disk_pressure, set_sealed_sizes};
 use crate::mock_cluster::EPOCH;
 
 const SIGNING_SEEDS: [[u8; 32]; 2] = [[1; 32], [2; 32]];
@@ -457,16 +458,20 @@ async fn slow_batch_and_its_retry_count_once() {
 }
 
 #[tokio::test]
-async fn scarce_disk_space_refuses_the_flooded_metric_and_then_its_epoch() {
+async fn scarce_disk_space_refuses_the_flooded_metric_and_then_the_batches_of_an_old_relay() {
     let mixing = MixingFixture::start().await;
     let fixture = &mixing.fixture;
     let flooded = create_report(EPOCH, 0);
     assert_eq!(
-        fixture.post_batch(&vec![flooded.clone(); 5000]).await,
+        fixture
+            .post_batch(&create_singletons(0, EPOCH, 0..5000))
+            .await,
         [204; 5000]
     );
 
-    *fixture.cluster.scarce_resource.write() = Some(ScarceResource::DiskSpace);
+    set_disk_pressure(fixture, 5);
+    let names_metric = |cause: &Cause| cause.message.contains("metric first");
+    wait_until(async || fixture.cluster.causes.read().iter().any(names_metric)).await;
     let expected = format!(
         "{} exceeds its share in epoch {EPOCH} while free disk",
         METRICS[0].id()
@@ -483,15 +488,13 @@ async fn scarce_disk_space_refuses_the_flooded_metric_and_then_its_epoch() {
     let envelopes = mixing.seal_reports(EPOCH, &reports[..2]);
     let response = mixing.post_envelopes(EPOCH, REVISION, &envelopes).await;
     assert_eq!(get_verdict(&response), (204, Some("committed")));
-    let names_metric = |cause: &Cause| cause.message.contains("metric first");
-    wait_until(async || fixture.cluster.causes.read().iter().any(names_metric)).await;
 
-    *fixture.cluster.scarce_resource.write() = Some(ScarceResource::CriticalDiskSpace);
-    assert_eq!(fixture.post_batch(&reports).await, [503, 503, 204]);
+    set_disk_pressure(fixture, 55);
+    assert_eq!(fixture.post_batch(&reports).await, [503, 204, 204]);
     let response = mixing.post_envelopes(EPOCH, REVISION, &envelopes).await;
     assert_problem(response, 503, "epoch 100 exceeds its share while free disk").await;
 
-    *fixture.cluster.scarce_resource.write() = None;
+    set_disk_pressure(fixture, 0);
     assert_eq!(fixture.post_batch(&reports).await, [204; 3]);
 }
 
@@ -501,7 +504,7 @@ async fn flooded_metric_waits_at_the_relay_while_the_rest_of_its_batch_counts() 
     let mixing = MixingFixture::start().await;
     let fixture = &mixing.fixture;
     fixture
-        .post_batch(&vec![create_report(EPOCH, 0); 5000])
+        .post_batch(&create_singletons(0, EPOCH, 0..5000))
         .await;
     let count_accepted = || {
         fixture
@@ -516,13 +519,14 @@ async fn flooded_metric_waits_at_the_relay_while_the_rest_of_its_batch_counts() 
         Some("provisional; revision=0"),
         Some("committed; revision=2"),
     );
-    for (client, resource, is_draining, verdict, accepted_count) in [
-        (1, Credit, false, committed, 2),
-        (2, DiskSpace, false, deferred, 1),
-        (3, CriticalDiskSpace, false, None, 0),
-        (4, DiskSpace, true, committed, 2),
-        (5, CriticalDiskSpace, true, deferred, 1),
+    for (client, resource, pressure_percent, is_draining, verdict, accepted_count) in [
+        (1, Credit, 0, false, committed, 2),
+        (2, DiskSpace, 5, false, deferred, 1),
+        (3, CriticalDiskSpace, 55, false, deferred, 1),
+        (4, DiskSpace, 100, true, committed, 2),
+        (5, CriticalDiskSpace, 100, true, deferred, 1),
     ] {
+        *fixture.cluster.disk_pressure_percent.write() = pressure_percent;
         *fixture.cluster.scarce_resource.write() = Some(resource);
         fixture.update_view(|view| view.epochs.get_mut(&EPOCH).unwrap().is_draining = is_draining);
         // Neither the verdict nor its absence depends on the envelopes.
@@ -541,13 +545,38 @@ async fn flooded_metric_waits_at_the_relay_while_the_rest_of_its_batch_counts() 
 }
 
 #[tokio::test]
+async fn drain_of_a_short_epoch_leaves_half_of_the_space_despite_the_flood_of_a_long_one() {
+    let mixing = MixingFixture::start().await;
+    let fixture = &mixing.fixture;
+    let settings = fixture.cluster.view.borrow().settings.clone();
+    let mut week = settings.schedules().create_named("weekly", 600, 2).unwrap();
+    week.origin_s = settings.schedule.origin_s;
+    let long_epoch = Schedule::from(&week).epoch_at(settings.schedule.start_ms(EPOCH));
+    set_sealed_sizes(fixture, long_epoch, &[100]);
+    fixture.update_view(|view| {
+        view.settings.named_schedules.push(week);
+        view.current_epoch.raise_to(long_epoch);
+        view.epochs.insert(long_epoch, view.epochs[&EPOCH].clone());
+    });
+    for (pressure_percent, is_draining, expected) in [
+        (5, false, "provisional; revision=0"),
+        (50, true, "committed; revision=2"),
+        (55, true, "provisional; revision=0"),
+    ] {
+        *fixture.cluster.disk_pressure_percent.write() = pressure_percent;
+        fixture.update_view(|view| view.epochs.get_mut(&EPOCH).unwrap().is_draining = is_draining);
+        wait_until(async || get_verdict(&mixing.post_reports(&[]).await).1 == Some(expected)).await;
+    }
+}
+
+#[tokio::test]
 async fn restarted_collector_still_refuses_the_flooded_metric() {
     let mut mixing = MixingFixture::start().await;
     let create_flooded_report =
         |index: u32| Measurement::new(0, EPOCH, [&index.to_string(), "b", "c"]).seal_report(0, 0);
     let reports = Vec::from_iter((1..6000).map(create_flooded_report));
     mixing.fixture.post_batch(&reports).await;
-    *mixing.fixture.cluster.scarce_resource.write() = Some(ScarceResource::DiskSpace);
+    set_disk_pressure(&mixing.fixture, 5);
 
     mixing.fixture.restart_collector();
     let other_metric = Measurement::new(1, EPOCH, ["a", "b", "c"]).seal_report(0, 0);
@@ -565,8 +594,10 @@ async fn restarted_collector_still_refuses_the_flooded_metric() {
 async fn batch_without_an_admitted_report_waits_for_a_commit_like_any_other() {
     let mixing = MixingFixture::start().await;
     let (fixture, flooded) = (&mixing.fixture, create_report(EPOCH, 0));
-    fixture.post_batch(&vec![flooded.clone(); 5000]).await;
-    *fixture.cluster.scarce_resource.write() = Some(ScarceResource::DiskSpace);
+    fixture
+        .post_batch(&create_singletons(0, EPOCH, 0..5000))
+        .await;
+    set_disk_pressure(fixture, 5);
     let other_metric = Measurement::new(1, EPOCH, ["a", "b", "c"]).seal_report(0, 0);
     let padding = mixing
         .seal_reports(EPOCH, std::slice::from_ref(&flooded))
@@ -589,12 +620,14 @@ async fn batch_without_an_admitted_report_waits_for_a_commit_like_any_other() {
 #[tokio::test]
 async fn refused_reports_do_not_count_toward_the_share_of_disk_space() {
     let fixture = Fixture::start();
-    let reports = vec![create_report(EPOCH, 0); 5000];
+    let reports = create_singletons(0, EPOCH, 0..5000);
+    // Without the shards' sizes, the collector's own charges count.
+    *fixture.cluster.shards.is_feed_down.lock() = true;
     *fixture.cluster.min_commit_timeout.write() = Duration::MAX;
     let response = fixture.post_body("/v1/reports/batch", encode_batch(&reports));
     assert_eq!(response.await.status(), 503);
     *fixture.cluster.min_commit_timeout.write() = Duration::ZERO;
-    *fixture.cluster.scarce_resource.write() = Some(ScarceResource::CriticalDiskSpace);
+    set_disk_pressure(&fixture, 55);
     assert_eq!(fixture.post_batch(&reports[..1]).await, [204]);
 }
 

@@ -34,6 +34,7 @@ pub struct MockCluster<S> {
     pub view: watch::Sender<Arc<ClusterView>>,
     pub backpressure: RwLock<Option<Unavailable>>,
     pub scarce_resource: RwLock<Option<ScarceResource>>,
+    pub disk_pressure_percent: RwLock<u8>,
     /// An intake with a shorter timeout fails, as in a cluster whose commits take this long.
     pub min_commit_timeout: RwLock<Duration>,
     /// By how much the committed revision exceeds that of `view`. `None` if no majority answers.
@@ -95,6 +96,7 @@ impl<S> MockCluster<S> {
             view: watch::Sender::new(Arc::new(view)),
             backpressure: RwLock::new(None),
             scarce_resource: RwLock::new(None),
+            disk_pressure_percent: RwLock::new(0),
             min_commit_timeout: RwLock::default(),
             revision_lag: RwLock::new(Some(0)),
             last_logged_reports: RwLock::default(),
@@ -116,6 +118,10 @@ impl<S: Shards> Cluster for MockCluster<S> {
 
     fn get_scarce_resource(&self) -> Option<ScarceResource> {
         *self.scarce_resource.read()
+    }
+
+    fn get_disk_pressure_percent(&self) -> u8 {
+        *self.disk_pressure_percent.read()
     }
 
     async fn submit_intake(&self, submission: Submission) -> IntakeOutcome {

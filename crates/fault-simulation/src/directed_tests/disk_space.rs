@@ -7,18 +7,18 @@ use asterism_cluster_api::{
     AdminCommand, EpochState, IntakeOutcome, NodeId, REQUEST_TIMEOUT, ScarceResource, Submission,
     Unavailable,
 };
-use asterism_protocol::{Attribute, Epoch, Layout, Metric, split_report};
+use asterism_protocol::{Attribute, Epoch, Layout, Metric, append_to_batch, split_report};
 use asterism_shard::{IntakeBuilder, ReportIdHasher, ShardId, ShardQuery};
 use asterism_storage::Disk;
 use rand::RngExt;
 
 use super::create_scenario;
-use crate::simulation::Simulation;
+use crate::simulation::{ProcessId, Simulation};
 use crate::{Profile, Scenario};
 
 const EPOCH: Epoch = Epoch::new(0);
-const RESERVE_BYTES: u64 = 8 << 20;
-const STORAGE_NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+pub(super) const RESERVE_BYTES: u64 = 8 << 20;
+pub(super) const STORAGE_NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 const DISK_FULL: IntakeOutcome = IntakeOutcome::Unavailable(Unavailable::DiskFull);
 
 /// Returns a cluster without clients, whose last metric has reports of 32 kB.
@@ -36,7 +36,7 @@ pub(super) fn start_cluster(scenario: Scenario) -> Simulation {
     simulation
 }
 
-fn set_free_bytes(simulation: &Simulation, id: NodeId, free_bytes: u64) {
+pub(super) fn set_free_bytes(simulation: &Simulation, id: NodeId, free_bytes: u64) {
     let disk = &simulation.hosts[&id].disk;
     disk.set_capacity(Some(disk.get_used_bytes() + free_bytes));
 }
@@ -48,7 +48,7 @@ fn wait_for_replication(simulation: &mut Simulation) {
     });
 }
 
-fn wait_for_close(simulation: &mut Simulation) {
+pub(super) fn wait_for_close(simulation: &mut Simulation) {
     simulation.wait_for_status("the epoch closes", 180_000, |status| {
         status.epochs[0].state == EpochState::Closed
     });
@@ -315,6 +315,35 @@ fn needed_follower_catches_up_without_space_for_the_log_that_it_missed() {
     wait_for_close(&mut simulation);
 }
 
+#[test]
+fn paused_replica_whose_log_fills_the_disk_is_replaced_by_a_snapshot() {
+    let mut simulation = start_cluster(Scenario {
+        shard_count: 1,
+        tuning: Tuning {
+            segment_bytes: RESERVE_BYTES / 32,
+            checkpoint_interval_bytes: 4 * RESERVE_BYTES,
+            lagging_log_bytes: 4096,
+            ..Tuning::default()
+        },
+        ..create_scenario(600, 1)
+    });
+    let submit_repeat = |simulation: &mut Simulation| {
+        submit_reports(simulation, Some(0), Box::new(|_| {}));
+        simulation.run_for(100);
+    };
+    let get_used_bytes =
+        |simulation: &Simulation, id| simulation.hosts[&NodeId(id)].disk.get_used_bytes();
+    while get_used_bytes(&simulation, 3) < 3 * RESERVE_BYTES {
+        submit_repeat(&mut simulation);
+    }
+    // No checkpoint fits into this, and the others write theirs soon.
+    set_free_bytes(&simulation, NodeId(3), RESERVE_BYTES / 8);
+    (0..100).for_each(|_| submit_repeat(&mut simulation));
+    simulation.run_for(40_000);
+    wait_for_replication(&mut simulation);
+    assert!(get_used_bytes(&simulation, 3) < RESERVE_BYTES);
+}
+
 /// Publishes a value, and then takes all free space each second, including the released reserve file.
 fn start_beside_writing_program() -> Simulation {
     let mut simulation = start_cluster(create_scenario(200, 1));
@@ -472,29 +501,41 @@ fn submit_client_reports(
     reply: Box<dyn FnOnce(IntakeOutcome)>,
 ) {
     let process = simulation.select_ready_process().unwrap();
-    let view = &simulation.get_process_mut(process).unwrap().view;
-    let hasher = ReportIdHasher::new(&view.epochs[&EPOCH].hash_key);
+    let submission = Submission {
+        reports: Vec::new(),
+        ..create_submission(simulation, process, clients, number)
+    };
+    simulation.schedule_input(process, 0, Event::SubmitIntake(submission, reply));
+}
+
+pub(super) fn create_submission(
+    simulation: &mut Simulation,
+    process: ProcessId,
+    clients: [u32; 2],
+    number: Option<u32>,
+) -> Submission {
+    let view = &simulation.get_process_mut(process).unwrap().view.epochs[&EPOCH];
+    let (hasher, generation) = (ReportIdHasher::new(&view.hash_key), view.generation);
+    let mut batch = Vec::new();
     let (workload, mut builder) = (&mut simulation.workload, IntakeBuilder::new());
     let metric_index = workload.metrics.len() - 1;
     for client in clients {
         let number = number.unwrap_or_else(|| simulation.rng.random());
         let row = (metric_index, vec![format!("{number:-<1980}"); 16]);
         let mut report = workload.seal_measurement(EPOCH, client, row, &mut simulation.rng);
+        append_to_batch(&mut batch, &report.bytes);
         let encoder = builder.begin_report(hasher.hash_report(&report.bytes), report.slot);
         let (context, layer) = split_report(&mut report.bytes).unwrap();
         encoder.finish_sealed(metric_index as u32, Layout::Standard, &context, layer);
     }
-    let event = Event::SubmitIntake(
-        Submission {
-            epoch: EPOCH,
-            timeout: REQUEST_TIMEOUT,
-            metric_count: metric_index as u32 + 1,
-            intake: builder.take_payload(),
-            ..Submission::default()
-        },
-        reply,
-    );
-    simulation.schedule_input(process, 0, event);
+    Submission {
+        epoch: EPOCH,
+        generation,
+        timeout: REQUEST_TIMEOUT,
+        metric_count: metric_index as u32 + 1,
+        intake: builder.take_payload(),
+        reports: vec![batch.into()],
+    }
 }
 
 #[test]

@@ -22,6 +22,7 @@ mod old_disks;
 mod open_files;
 mod placement;
 mod public_keys;
+mod rebuild_space;
 mod rebuilds;
 mod receipts;
 mod recovery;

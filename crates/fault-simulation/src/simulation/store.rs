@@ -33,6 +33,8 @@ pub(crate) struct LogStore {
     pub max_delay_ms: u64,
     /// Replaces the delay of the next write to a stream.
     pub next_object_delay_ms: Option<u64>,
+    /// Is added to the delay of each read of a stream's object.
+    pub read_delay_ms: u64,
     /// Records the objects that are read, unless it is `None`.
     pub read_objects: Option<BTreeSet<ObjectId>>,
     /// Separate, so that the number of requests does not change the faults of a seed.
@@ -68,6 +70,7 @@ impl LogStore {
             next_admission_ms: 0,
             max_delay_ms: 2,
             next_object_delay_ms: None,
+            read_delay_ms: 0,
             read_objects: None,
             rng: StdRng::seed_from_u64(seed),
         }
@@ -135,6 +138,9 @@ impl Simulation {
         }
         let delay_ms = (self.store.next_object_delay_ms.take_if(|_| is_object))
             .unwrap_or_else(|| self.store.draw_delay_ms());
+        let is_read =
+            matches!(&request, StoreRequest::Read { key } if ObjectId::parse_key(key).is_some());
+        let delay_ms = delay_ms + self.store.read_delay_ms * u64::from(is_read);
         self.schedule_event(delay_ms, move |simulation| {
             let now_ms = simulation.now_ms;
             let (result, delay_ms) = simulation.store.execute_request(id.0, request, now_ms);

@@ -380,6 +380,11 @@ impl Tally {
         if self.has_bounded_reveals {
             state.reveals.charge_work(self.estimate_copy_us());
         }
+        // The first layer of a group stands for its row from now on.
+        let freed_records =
+            (self.stored_records.iter()).skip((chunk.first_record_index == 0).into());
+        let size_bytes = &mut state.sealed_sizes_bytes[chunk.group.metric_index as usize];
+        *size_bytes = size_bytes.saturating_sub(freed_records.map(|own| own.len() as u64).sum());
         let counters = &mut state.counters;
         counters.sealed_layers = counters.sealed_layers.saturating_sub(record_count);
         if chunk.group.layer_index == 0 {

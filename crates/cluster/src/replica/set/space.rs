@@ -11,6 +11,7 @@ use crate::ids::{LogId, RaftGroupId};
 use crate::metadata_sync::MetadataSync;
 use crate::peers::PeerTable;
 use crate::replica::Replica;
+use crate::resource_budget::DiskUse;
 use crate::state_file::StateFile;
 
 impl ReplicaSet {
@@ -57,12 +58,7 @@ impl ReplicaSet {
         follower: NodeId,
     ) -> bool {
         let is_counted = |node| node != follower && peers.is_up(node, context.now_ms());
-        self.get(&group).is_some_and(|replica| {
-            replica.is_leader() && !replica.consensus.is_new_leader() && {
-                let report = replica.consensus.describe_group(None, is_counted);
-                report.healthy_replicas.len() >= raft::majority(report.voter_count)
-            }
-        })
+        (self.get(&group)).is_some_and(|replica| replica.has_replicating_majority(is_counted))
     }
 
     /// Frees space for a snapshot of the shard `group`. A replica keeps its checkpoint until it has
@@ -142,8 +138,9 @@ impl ReplicaSet {
         &self,
         disk: &DiskMonitor,
         group: RaftGroupId,
+        disk_use: DiskUse,
     ) -> Result<(), Unavailable> {
-        if disk.is_cluster_full() {
+        if disk.is_cluster_full_for(disk_use) {
             return Err(Unavailable::DiskFull);
         }
         let replica = self.get(&group).ok_or(Unavailable::NoQuorum)?;

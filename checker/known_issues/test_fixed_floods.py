@@ -1,4 +1,4 @@
-"""Floods and full volumes that stop more than the flooded metric."""
+"""A flood that fills the volumes stops only the flooded metrics."""
 
 import shutil
 import time
@@ -16,10 +16,8 @@ from asterism_check.polling import sleep_until, wait_until
 from .bucket import Bucket
 from .conftest import DeploymentFactory
 from .deployment import METRIC, RESERVE_MIB, Deployment, format_schedule, seal_singletons
-from .expectation import check_promise, known_issue, poll_condition
+from .expectation import check_promise, poll_condition
 from .volumes import set_free_space
-
-pytestmark = known_issue
 
 # A report has 2 KiB.
 FLOODED_METRIC = Metric("flooded", (("outer", 1000), ("inner", 1000)))
@@ -59,7 +57,7 @@ def check_other_metrics(deployment: Deployment, epoch: int, *metrics: Metric) ->
     check_promise(is_acknowledged, message)
 
 
-def test_known_issue_drain_of_a_day_admits_the_flood_of_a_week(create_deployment: DeploymentFactory) -> None:
+def test_drain_of_a_day_refuses_the_flood_of_a_week(create_deployment: DeploymentFactory) -> None:
     """The default schedule stands for the week, and one of 60 s for the day."""
     # The first day would end while 80 MiB are sealed.
     batches = [seal_singletons(FLOODED_METRIC, 0, 128) for _ in range(320)]
@@ -94,7 +92,7 @@ def test_known_issue_drain_of_a_day_admits_the_flood_of_a_week(create_deployment
     check_other_metrics(deployment, 0, METRIC)
 
 
-def test_known_issue_slow_close_admits_the_flood_of_the_next_epoch(
+def test_slow_close_refuses_the_flood_of_the_next_epoch(
     create_deployment: DeploymentFactory, tmp_path: Path
 ) -> None:
     """The store refuses the marker of the close for 40 s, and takes everything else."""
@@ -119,7 +117,7 @@ def test_known_issue_slow_close_admits_the_flood_of_the_next_epoch(
         check_other_metrics(deployment, 1, METRIC)
 
 
-def test_known_issue_flood_across_a_rollover_stops_all_metrics(create_deployment: DeploymentFactory) -> None:
+def test_flood_across_a_rollover_leaves_the_other_metrics(create_deployment: DeploymentFactory) -> None:
     deployment = create_deployment(format_schedule(600, 100, 300), [FLOODED_METRIC, *SMALL_METRICS])
     start_on_volumes(deployment, 220)
     assert probe_metrics(deployment, 0, *SMALL_METRICS)
@@ -131,7 +129,7 @@ def test_known_issue_flood_across_a_rollover_stops_all_metrics(create_deployment
     check_other_metrics(deployment, 1, *SMALL_METRICS)
 
 
-def test_known_issue_popular_metric_is_refused_instead_of_the_flood(
+def test_flood_is_refused_instead_of_a_popular_metric(
     create_deployment: DeploymentFactory,
 ) -> None:
     """The popular metric's 250 MiB are of one published value, and its clients have no sender token."""
@@ -149,7 +147,7 @@ def test_known_issue_popular_metric_is_refused_instead_of_the_flood(
     check_other_metrics(deployment, 0, popular_metric, *SMALL_METRICS)
 
 
-def test_known_issue_flood_of_several_metrics_stops_the_others(create_deployment: DeploymentFactory) -> None:
+def test_flood_of_several_metrics_leaves_the_others(create_deployment: DeploymentFactory) -> None:
     flooded_metrics = [Metric(f"flooded_{index}", ((f"text_{index}", 1000),)) for index in range(4)]
     deployment = create_deployment("", [*flooded_metrics, *SMALL_METRICS])
     start_on_volumes(deployment, 20)
@@ -158,7 +156,7 @@ def test_known_issue_flood_of_several_metrics_stops_the_others(create_deployment
     check_other_metrics(deployment, 0, *SMALL_METRICS)
 
 
-def test_known_issue_flood_during_a_rebuild_blocks_the_close(
+def test_epoch_closes_despite_a_flood_during_its_rebuild(
     create_deployment: DeploymentFactory, tmp_path: Path
 ) -> None:
     """With `memory_budget_mib` 64 and 2 s per read, the replay is slower than the flood."""

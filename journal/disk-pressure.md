@@ -1,0 +1,46 @@
+# Floods that were not singled out
+
+**Found by** an independent, model-run test, and a model-run reading of the history.
+
+## Symptoms and causes
+
+Each of these stopped all metrics of an epoch until its close.
+
+| Trigger | Cause |
+|---|---|
+| A flood of several metrics, or one that continued across a rollover | A flow was large above 8 times the mean of the others, and the floods raised that mean for each other |
+| A popular metric whose clients had no sender token | A collector charged every layer that it had not opened, and a reveal lowered no account. `status` named the popular metric. |
+| Any other epoch drained or closed, as a daily schedule does each day | A drain lowered the reserve for all epochs, so the flood was admitted into it |
+| A collector restarted | Direct reports were admitted for up to a second before the first read of the shards' sizes |
+
+## Options
+
+None of the rejected ones was built. They were judged by working through the cases above.
+
+| Option | Assessment |
+|---|---|
+| The median instead of the mean | It refuses every large legitimate metric together with the flood, however much larger that is |
+| A size limit that is proportional to the free space, as in switches with shared buffers | In the middle of a week, every legitimate flow is above it |
+| A limit that falls from the largest flow's size to 0 | It orders any number of floods. But beside a flood of 800 GB, a new one stays below the limit until almost nothing is left. |
+| Only a limit on the growth since space became scarce | Every flood takes half of the space first, and a restart forgets it |
+| **The last two together** | Chosen. They replace the rule for large metrics and the one for large epochs. |
+
+Both need a number instead of two levels of scarcity, so the pings carry a *pressure* in steps of 5%. It is measured against the configured reserve, which a drain does not change.
+The growth rule uses a flow's part of all growth, so it needs no factor between sealed bytes and disk space.
+
+A reveal now lowers a shard's sealed size, except for one layer that stands for the row. The collector's own charges count only while no shard answers, as during a rolling upgrade.
+
+## The flood of a week in the envelopes of a day
+
+A day closes only after the relays have released its envelopes, and those may hold reports of the week. Either the flood is stored, or the day waits. Storing it stops all metrics for the rest of the week, and waiting loses nothing.
+So the flood gets half of the shared space, which lets a day with a small excess close, and after that the day waits.
+
+## Tests
+
+`floods.rs` and `drain_of_a_short_epoch_leaves_half_of_the_space_despite_the_flood_of_a_long_one` in the collector, the unit tests of `disk_shares.rs`, and `checker/known_issues/test_fixed_floods.py` on real processes.
+
+Three tests of the collector had flooded with 5,000 copies of one report, which take no space. They now send distinct values.
+
+## Cost
+
+Without any flood, the largest metrics stop at twice the reserve, where their epoch used to stop at 1.5 times. While space is scarce, each collector reads each shard four times a second instead of once.
