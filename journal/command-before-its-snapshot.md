@@ -19,13 +19,12 @@ The leader rejected a repeated command, although its first write might have take
    The alternative was to commit and serve nothing until the store returns. That would also stop the reads of closed epochs after a power cut that takes the store down too.
 3. A failure of the store rejects no command.
 
-**Tests.** `command_succeeds_only_once_the_loss_of_all_disks_cannot_undo_it`, `restored_nodes_adopt_a_logged_command_although_they_start_before_the_store` and `registration_whose_write_may_have_taken_effect_is_not_rejected`.
+The first version also confirmed a command if the last known snapshot had equal facts. An independent, model-run test hid a row, showed it with a write of unknown outcome, and hid it again, which succeeded wrongly.
+Each command now gets a snapshot of its own version or a later one.
+
+**Tests.** `earlier_snapshot_confirms_no_command_while_a_later_write_may_have_taken_effect`, `command_succeeds_only_once_the_loss_of_all_disks_cannot_undo_it`, `restored_nodes_adopt_a_logged_command_although_they_start_before_the_store` and `registration_whose_write_may_have_taken_effect_is_not_rejected`.
 
 **Costs.** Each command waits for one write to the store. During an outage, every command that changes the metadata reports an unknown outcome, except `recover` and `epoch force-close`. The first two fixes need version 6 on all nodes.
 
 **What remains.** Between such a restore and the return of the store, closed epochs are served with the hidden rows of the old copies.
 `known_issue_restored_nodes_serve_their_old_settings_until_the_store_returns` is expected to fail.
-
-**Still open.** An independent, model-run test undid two commands that had succeeded: one that reverts a command of unknown outcome, and annotations beside a registration. In both, an earlier snapshot with equal facts counts as the command's.
-Commit `8452f323` gives each command a snapshot of its own version, and its test of the first case passed. It is reverted, because `intake_stops_while_the_reveal_of_a_large_group_still_fits` then ends with less than twice the reserve free.
-That test's only command is a registration in its setup, so the further snapshot probably exposes a dependence of the freed space on timing. That is not diagnosed.

@@ -1,4 +1,4 @@
-"""Commands that succeed although the report log may not keep their effect."""
+"""Scenarios of former known issues: the report log keeps the effect of a command that has succeeded."""
 
 import time
 from pathlib import Path
@@ -11,12 +11,10 @@ from asterism_check.polling import wait_until
 from .bucket import Bucket
 from .conftest import DeploymentFactory
 from .deployment import METRIC
-from .expectation import check_promise, known_issue
-
-pytestmark = known_issue
+from .expectation import check_promise
 
 
-def test_known_issue_command_that_reverts_one_of_unknown_outcome_is_undone(
+def test_command_that_reverts_one_of_unknown_outcome_is_not_undone(
     create_deployment: DeploymentFactory, tmp_path: Path
 ) -> None:
     """The store writes the snapshot of `rows unhide`, and goes down before it answers."""
@@ -46,7 +44,7 @@ def test_known_issue_command_that_reverts_one_of_unknown_outcome_is_undone(
     check_promise(not (is_hidden and counts), f"`rows hide` has succeeded, and the rows are {counts}")
 
 
-def test_known_issue_restore_undoes_annotations_beside_a_registration(
+def test_restore_keeps_annotations_beside_a_registration(
     create_deployment: DeploymentFactory,
 ) -> None:
     deployment = create_deployment()

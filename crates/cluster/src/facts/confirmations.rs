@@ -5,7 +5,6 @@ use asterism_cluster_api::Unavailable;
 
 use crate::context::Context;
 use crate::message::{Caller, Response};
-use crate::metadata::Metadata;
 
 /// The caller's own timeout, after which it repeats its request.
 const WAIT_TIMEOUT_MS: u64 = crate::calls::CALL_TIMEOUT_MS;
@@ -31,21 +30,14 @@ impl Confirmations {
         Ok(())
     }
 
-    /// `logged` is the last snapshot, if the leader's `metadata` has merged it.
-    pub fn answer_callers(
-        &mut self,
-        context: &mut Context,
-        metadata: &Metadata,
-        logged: Option<&Metadata>,
-    ) {
-        if self.waiting.is_empty() {
-            return;
-        }
-        // No snapshot follows a version that changes no fact.
-        let logged_version = logged.map(|logged| match metadata.is_covered_by(logged) {
-            true => metadata.version,
-            false => logged.version,
-        });
+    /// Returns whether a caller needs a snapshot of `version`, which is later than `logged_version`.
+    /// Equal facts do not suffice, because a write of other facts may still take effect.
+    pub fn needs_snapshot(&self, logged_version: u64, version: u64) -> bool {
+        (self.waiting.iter()).any(|&(_, own, _)| logged_version < own && own <= version)
+    }
+
+    /// `logged_version` is that of the last snapshot, if the leader's metadata has merged it.
+    pub fn answer_callers(&mut self, context: &mut Context, logged_version: Option<u64>) {
         self.waiting.retain(|&(caller, version, deadline_ms)| {
             let is_logged = logged_version >= Some(version);
             if is_logged {

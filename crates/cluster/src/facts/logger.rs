@@ -147,7 +147,7 @@ impl FactLogger {
         self.other_keys = collect_other_keys(context, peers, &metadata, self.get_snapshot());
         let logged = (self.logged.as_ref().and_then(|own| own.snapshot.as_ref()))
             .filter(|_| self.halt.is_none() && !self.has_store_loss && self.is_merged(&metadata));
-        (self.confirmations).answer_callers(context, &metadata, logged.map(|own| &*own.metadata));
+        (self.confirmations).answer_callers(context, logged.map(|own| own.metadata.version));
         if let Some(change) = self.plan_change(context, &metadata) {
             return propose_change(replica, change);
         }
@@ -545,6 +545,7 @@ impl FactLogger {
                 && results
                     .all(|result| metadata.is_live(RaftGroupId::Shard(result.epoch, result.shard)))
                 && metadata.is_covered_by(&own.metadata)
+                && !(self.confirmations).needs_snapshot(own.metadata.version, metadata.version)
                 && (context.now_ms() < self.next_lengths_ms
                     || !metadata.has_longer_streams(&own.metadata))
         });

@@ -94,3 +94,16 @@ fn restored_nodes_adopt_a_logged_command_although_they_start_before_the_store() 
     simulation.store.outage = None;
     wait_for_drain_timeout(&mut simulation, 7000);
 }
+
+#[test]
+fn earlier_snapshot_confirms_no_command_while_a_later_write_may_have_taken_effect() {
+    let mut simulation = start_cluster();
+    assert_eq!(set_drain_timeout(&mut simulation, 7000), Some(Ok(())));
+    simulation.store.outage = Some(StoreOutage::ResponsesLost);
+    for timeout_s in [8000, 7000] {
+        assert_eq!(
+            set_drain_timeout(&mut simulation, timeout_s),
+            UNKNOWN_OUTCOME
+        );
+    }
+}
