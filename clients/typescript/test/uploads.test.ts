@@ -172,8 +172,8 @@ test("a later session sends the same envelopes to the same relay, once per epoch
       await client.processPending();
       mock.trueMs += isRestart ? 1000 : 60_000;
       await mock.deliverValue("de", isRestart ? await mock.openClient(ALL_RELAYS) : client);
-      const [first, second] = mock.uploads.splice(0);
-      assert.deepEqual([second.url, second.isRepeat], [first.url, true]);
+      const [first, second, third] = mock.uploads.splice(0);
+      assert.deepEqual([second.url, second.isRepeat, third.isRepeat], [first.url, true, false]);
       const expectedAgeS = isRestart ? "1" : "64";
       assert.deepEqual([first.ageS, second.ageS], [null, isResumed ? expectedAgeS : null]);
       if (isResumed) assert.deepEqual(second.envelopes, first.envelopes);
@@ -181,6 +181,21 @@ test("a later session sends the same envelopes to the same relay, once per epoch
     }
     assert.equal(mock.reports.length, 6);
   }
+});
+
+test("refusals after an unknown outcome keep the envelopes for the next session", async () => {
+  const mock = Object.assign(new MockRelays(), { uploadResults: [0, 503] });
+  const client = await mock.openClient();
+  await client.record("m0", ["es"]);
+  while (mock.uploads.length < 2) {
+    await client.processPending();
+    mock.trueMs += 1000;
+  }
+  mock.trueMs += 600_000;
+  await mock.deliverValue("de", await mock.openClient());
+  const [first, , third] = mock.uploads;
+  assert.deepEqual(third.envelopes, first.envelopes);
+  assert.notEqual(third.ageS, null);
 });
 
 test("refused envelopes do not link two sessions", async () => {

@@ -366,11 +366,15 @@ export class RelayPath implements DeliveryPath {
       const fixedIds = isRetry ? previousIds : resumed?.ids;
       const layout = new UploadLayout([...this.config.metricsById.values()]);
       const reportSizes = queue.map((entry) => state.getMetric(entry).reportSizeBytes);
-      const entries = queue.slice(
+      const fitting = queue.slice(
         0,
         fixedIds?.length ?? Math.min(limit, layout.countFittingReports(reportSizes)),
       );
-      const mayBeStored = entries.some((entry) => isSealed(entry) && !entry.isRefused);
+      const storedFlags = fitting.map((entry) => isSealed(entry) && !entry.isRefused);
+      const mayBeStored = storedFlags.includes(true);
+      // A new report would share the long delay of a possible duplicate.
+      const entries =
+        mayBeStored && !fixedIds ? fitting.slice(0, storedFlags.lastIndexOf(true) + 1) : fitting;
 
       leaseEntry(entries[0], nowMs);
       return {
@@ -453,6 +457,8 @@ export class RelayPath implements DeliveryPath {
       if (relayUrl === undefined) uncountUploadAttempt(entries, envelopes.length);
       else countUploadAttempt(entries, envelopes.length);
       for (const other of entries) other.isRefused = relayUrl === undefined && !isRepeat;
+      // The relays recognize an earlier attempt only by its envelopes.
+      if (relayUrl === undefined && isRepeat) return;
       // An entry that another tab has removed keeps the upload from being resumed.
       const uploadIds = ids.map((id) => formatUploadId(state.findEntry(id) ?? { id }, epoch));
       entry.unansweredUpload =

@@ -203,8 +203,7 @@ async fn later_session_sends_the_same_envelopes_to_the_same_relay_once_per_epoch
             client.record("m1", &VALUES).unwrap();
             client.flush().await;
             let expected_shapes = [(false, 8), (true, 8), (false, 8)];
-            let upload_count = 2 + usize::from(is_resumed);
-            assert_eq!(relays.list_upload_shapes(), expected_shapes[..upload_count]);
+            assert_eq!(relays.list_upload_shapes(), expected_shapes);
             let uploads = std::mem::take(&mut relays.lock().uploads);
             assert_eq!(
                 count_envelopes(&uploads[..2]),
@@ -214,10 +213,31 @@ async fn later_session_sends_the_same_envelopes_to_the_same_relay_once_per_epoch
             // Only unchanged envelopes may state their age.
             let queries = std::mem::take(&mut relays.lock().upload_queries);
             let expected_queries = ["", if is_resumed { "age_s=64" } else { "" }, ""];
-            assert_eq!(queries, expected_queries[..upload_count]);
+            assert_eq!(queries, expected_queries);
         }
         assert_eq!(relays.mock.lock().reports.len(), 6);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn refusals_after_an_unknown_outcome_keep_the_envelopes_for_the_next_session() {
+    let (relays, store) = (MockRelays::new(), MemoryStore::default());
+    relays.lock().faults = [(UPLOAD_PATH, Fault::Refusal(503)); 3].into();
+    (relays.lock().faults).push_front((UPLOAD_PATH, Fault::LostResponse));
+    let client = relays.open_client(create_relay_config(), &store);
+    client.record("m0", &VALUES).unwrap();
+    run_session(&client, 10 * SECOND).await;
+    assert_eq!(client.count_pending(), 1);
+    (relays.open_client(create_relay_config(), &store).flush()).await;
+    assert_eq!(count_envelopes(&relays.lock().uploads), 8);
+    assert!(
+        relays
+            .lock()
+            .upload_queries
+            .last()
+            .unwrap()
+            .starts_with("age_s=")
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -372,7 +392,8 @@ async fn stores_of_earlier_releases_are_delivered_through_relays() {
         let store = FileStore::open(&directory).unwrap();
         let client = Client::open(create_relay_config(), relays.clone(), store).unwrap();
         client.with_clock(relays.clone()).flush().await;
-        assert_eq!(relays.list_upload_shapes(), [(true, 8)]);
+        // Only the sealed reports may have been sent before.
+        assert_eq!(relays.list_upload_shapes(), [(true, 8), (false, 8)]);
         assert_eq!(relays.mock.lock().reports.len(), 3);
         assert_eq!(relays.mock.extract_share_flags(VALUES), [[false; 2]]);
     }

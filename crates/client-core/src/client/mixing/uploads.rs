@@ -34,6 +34,7 @@ pub(in crate::client) struct UploadStep {
     carrier: Carrier,
     reports: Arc<[(Vec<u8>, MetricId)]>,
     receipt: Receipt,
+    is_repeat: bool,
     /// The count of attempts before this one, if the upload is large enough to be split.
     previous_attempt_count: Option<u8>,
 }
@@ -98,7 +99,8 @@ impl ClientCore {
         assigned.truncate(fitting_count.min(state.get_upload_limit(carrier)));
         let is_repeat = assigned.iter().any(|measurement| measurement.is_sealed)
             && !state.are_all_reports_refused(carrier);
-        if is_repeat && state.get_partition(id).can_resume_upload(epoch) {
+        // A new report would share the long delay of a possible duplicate.
+        if is_repeat {
             assigned.retain(|measurement| measurement.is_sealed);
         }
         let generator = &mut *self.generator;
@@ -175,6 +177,7 @@ impl ClientCore {
         let step = UploadStep {
             reports: pending.reports.clone(),
             receipt: upload.compute_receipt(),
+            is_repeat: upload.is_repeat,
             previous_attempt_count: (pending.envelopes.len() > MIN_SPLIT_BYTES).then(|| {
                 self.state
                     .count_upload_attempt(&carrier, pending.reports.len())
@@ -218,7 +221,8 @@ impl ClientCore {
             return self.apply_receipt(&step, index, now_ms);
         };
         self.events.push_back(Event::Failed(error));
-        if failure.is_refusal() {
+        // The relays recognize an earlier attempt only by its envelopes.
+        if failure.is_refusal() && !step.is_repeat {
             self.state
                 .get_partition_mut(epoch.schedule_id())
                 .set_unanswered_upload(epoch, None);
