@@ -33,6 +33,7 @@ mod report_log;
 mod restarts;
 mod restore_status;
 mod restored_clusters;
+mod retries;
 mod reveal_retry;
 mod rollbacks;
 mod stale_views;

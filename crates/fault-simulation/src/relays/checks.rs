@@ -12,6 +12,7 @@ use asterism_spool::SpoolSettings;
 use super::RelayId;
 use super::gateways::DELIVERY_TIMEOUT_MS;
 use super::host::RelayHost;
+use super::ledger::TrackedUpload;
 use crate::scenario::{DataLoss, Profile};
 use crate::simulation::Simulation;
 
@@ -20,6 +21,8 @@ const STATUS_INTERVAL_MS: u64 = 1000;
 const HEALTHY_DELIVERY_MARGIN_MS: u64 = 1000;
 /// The same with one fault of a relay at a time. It is less than the longest faults.
 const TAKEOVER_MARGIN_MS: u64 = 20_000;
+/// What a lookup adds to the age of a retry, if `max_delay` is at most 64 s.
+const AGE_MARGIN_MS: u64 = 9000;
 /// Without faults, an epoch's results are final this soon after its grace period.
 const CLOSE_MARGIN_MS: u64 = 10_000;
 /// Without faults, a relay erases the restored files of a closed epoch this soon.
@@ -206,9 +209,8 @@ impl Simulation {
             let Some(confirmed_ms) = upload.confirmed_ms else {
                 continue;
             };
-            // After a fault of the relays, a lookup may lack two answers, or find a failed commit.
             let may_be_duplicate = upload.is_encrypted_again
-                || (upload.is_repeat && self.get_profiles()[1] != Profile::Healthy);
+                || (upload.is_repeat && self.may_lack_two_denials(upload, confirmed_ms));
             let factor = match may_be_duplicate {
                 true => SpoolSettings::MIN_REPEAT_DELAY_FACTOR.into(),
                 false => 1,
@@ -230,6 +232,17 @@ impl Simulation {
                 );
             }
         }
+    }
+
+    /// Returns whether two relays have failed in the period that the lookup of a retry asks about.
+    fn may_lack_two_denials(&self, upload: &TrackedUpload, confirmed_ms: u64) -> bool {
+        // The client rounds its age up to a power of two, and the relays add a margin.
+        let age_ms = 2 * (confirmed_ms - upload.first_attempt_ms).max(1000);
+        let start_ms = confirmed_ms.saturating_sub(age_ms + AGE_MARGIN_MS);
+        let periods_ms = self.relays.faults.periods_ms.iter();
+        let faults =
+            periods_ms.filter(|period| period.start <= confirmed_ms && period.end >= start_ms);
+        self.get_profiles()[1] == Profile::Overlapping || faults.count() >= 2
     }
 
     /// Returns the profiles of the nodes and of the relays.

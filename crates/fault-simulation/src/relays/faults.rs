@@ -1,6 +1,7 @@
 //! The faults of relays, and the schedule that draws them beside those of the nodes.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::path::Path;
 
 use asterism_cluster::Event;
@@ -125,6 +126,8 @@ pub(crate) struct RelayFaults {
     active_count: usize,
     removed_ids: BTreeSet<RelayId>,
     pub used_ids: BTreeSet<RelayId>,
+    /// For each victim of a random fault, the time from its start until all relays were healthy again.
+    pub periods_ms: Vec<Range<u64>>,
 }
 
 impl RelayFaults {
@@ -164,6 +167,9 @@ impl Simulation {
             (faults.undecidable_epochs)
                 .extend(epochs.filter(|epoch| !self.model.closed_epochs.contains(epoch)));
         }
+        for period_ms in faults.periods_ms.iter_mut().filter(|_| is_healthy) {
+            period_ms.end = period_ms.end.min(self.now_ms);
+        }
         faults.has_booted &= !is_healthy;
         faults.has_destroyed_disk &= !is_healthy;
     }
@@ -200,6 +206,7 @@ impl Simulation {
         *self.summary.fault_counts.entry(name).or_default() += 1;
         for id in relays {
             if self.relays.hosts.contains_key(&id) {
+                self.relays.faults.periods_ms.push(self.now_ms..u64::MAX);
                 inject_fault(self, id, duration_ms);
                 self.schedule_relay_step(id, duration_ms, |_| {});
             }

@@ -43,6 +43,7 @@ pub(crate) struct TrackedUpload {
     pub is_repeat: bool,
     /// Whether such an attempt stated no age, because its reports were sent in other bytes before.
     pub is_encrypted_again: bool,
+    pub first_attempt_ms: u64,
     /// When a relay first sent the receipt, which need not have reached the client.
     pub confirmed_ms: Option<u64>,
 }
@@ -180,6 +181,7 @@ impl Simulation {
             relays: Vec::new(),
             is_repeat: false,
             is_encrypted_again: false,
+            first_attempt_ms: self.now_ms,
             confirmed_ms: None,
         }
     }
