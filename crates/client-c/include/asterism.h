@@ -199,7 +199,7 @@ size_t asterism_count_pending(const struct AsterismClient *client);
 
 // Returns the measurements that are not acknowledged yet, and the totals so far, for `asterism_free_list`.
 // The list is a JSON array of objects with `metric_name`, `values` and `count`. A running count, sum
-// or maximum also has its exact `aggregate_value`.
+// or maximum also has its exact `aggregate_value`. A call during a save appears after the next poll.
 char *asterism_list_pending(const struct AsterismClient *client);
 
 // Like `asterism_list_pending`, for the measurements that were acknowledged in the current epoch.

@@ -37,6 +37,8 @@ pub struct AsterismClient {
     metrics: Vec<Metric>,
     /// The calls that found the core locked or saving, with their Unix time and uptime.
     deferred: Mutex<Vec<(Recording, u64, u64)>>,
+    /// A flush was requested after some of `deferred`, so it must cover them.
+    is_flush_deferred: AtomicBool,
     /// True from a save until the next request or wait. The core sends only what it has saved, so a
     /// call during each save would otherwise block it forever.
     is_saving: AtomicBool,
@@ -56,6 +58,7 @@ impl AsterismClient {
             metrics: core.config().metrics.clone(),
             core: Mutex::new(core),
             deferred: Mutex::default(),
+            is_flush_deferred: false.into(),
             is_saving: false.into(),
             awaits_save_result: false.into(),
             buffers: Mutex::default(),
@@ -66,14 +69,18 @@ impl AsterismClient {
         })))
     }
 
-    /// Returns `None` after a `fork` during another call.
+    /// Returns `None` after a `fork` during another call. During a save, the calls stay deferred.
     fn use_core<T>(&self, operation: impl FnOnce(&mut ClientCore) -> T) -> Option<T> {
         let _call = self.calls.begin_call().ok()?;
-        Some(operation(self.apply_deferred(&mut self.core.lock())))
+        let mut core = self.core.lock();
+        if !self.is_saving.load(Relaxed) {
+            self.apply_deferred(&mut core);
+        }
+        Some(operation(&mut core))
     }
 
     fn update_core(&self, now_ms: u64, operation: impl FnOnce(&mut ClientCore)) {
-        self.use_core(|core| operation(self.observe_uptime(core, now_ms)));
+        self.use_core(|core| operation(self.observe_uptime(self.apply_deferred(core), now_ms)));
     }
 
     /// Begins one of the calls that decide which process keeps the client.
@@ -125,6 +132,9 @@ impl AsterismClient {
         for (recording, now_ms, uptime_ms) in calls {
             core.observe_uptime(uptime_ms, now_ms);
             core.apply_deferred(&recording, now_ms);
+        }
+        if self.is_flush_deferred.swap(false, Relaxed) {
+            core.request_flush();
         }
         core
     }
@@ -471,18 +481,27 @@ pub extern "C" fn asterism_is_request_needed(client: &AsterismClient, request_id
 /// Uploads the pending measurements without waiting for more, as before a shutdown.
 #[unsafe(no_mangle)]
 pub extern "C" fn asterism_request_flush(client: &AsterismClient) {
-    client.use_core(ClientCore::request_flush);
+    client.use_core(|core| {
+        core.request_flush();
+        let has_deferred = !client.deferred.lock().is_empty();
+        client.is_flush_deferred.fetch_or(has_deferred, Relaxed);
+    });
 }
 
 /// Returns the number of measurements that are neither acknowledged nor dropped.
 #[unsafe(no_mangle)]
 pub extern "C" fn asterism_count_pending(client: &AsterismClient) -> usize {
-    client.use_core(|core| core.count_pending()).unwrap_or(0)
+    let count_pending = |core: &mut ClientCore| {
+        let deferred = client.deferred.lock();
+        let records = (deferred.iter()).filter(|call| call.0.operation == Operation::Record);
+        core.count_pending() + records.count() * usize::from(core.is_enabled())
+    };
+    client.use_core(count_pending).unwrap_or(0)
 }
 
 /// Returns the measurements that are not acknowledged yet, and the totals so far, for `asterism_free_list`.
 /// The list is a JSON array of objects with `metric_name`, `values` and `count`. A running count, sum
-/// or maximum also has its exact `aggregate_value`.
+/// or maximum also has its exact `aggregate_value`. A call during a save appears after the next poll.
 #[unsafe(no_mangle)]
 pub extern "C" fn asterism_list_pending(client: &AsterismClient) -> *mut c_char {
     encode_list(client.use_core(|core| core.list_pending()))
@@ -509,11 +528,15 @@ pub unsafe extern "C" fn asterism_free_list(list: *mut c_char) {
 /// an opt-out: deleting the state instead would make the user a second client.
 #[unsafe(no_mangle)]
 pub extern "C" fn asterism_set_enabled(client: &AsterismClient, is_enabled: bool) {
-    if is_enabled {
-        client.use_core(ClientCore::enable);
-    } else {
-        client.use_core(ClientCore::disable);
-    }
+    client.use_core(|core| {
+        if core.is_enabled() != is_enabled {
+            client.apply_deferred(core);
+        }
+        match is_enabled {
+            true => core.enable(),
+            false => core.disable(),
+        }
+    });
 }
 
 /// Returns whether collection is enabled, as it is for a new client.

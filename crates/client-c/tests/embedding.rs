@@ -117,6 +117,9 @@ fn calls_during_every_save_do_not_block_a_delivery() {
             assert!(save_count < 100, "the client only saves");
             for _ in 0..2 {
                 add_and_set(client, NOW_MS);
+                assert!(asterism_is_enabled(client) && asterism_count_pending(client) == 1);
+                asterism_set_enabled(client, true);
+                asterism_request_flush(client);
                 assert_eq!(asterism_poll_action(client, NOW_MS).kind, Kind::Wait);
             }
         }
