@@ -145,6 +145,18 @@ print(int(client.get_status().pending[0].aggregate_value))
     assert run_program(get_project("python"), source) == ["value None False", str(2**53 - 1)]
 
 
+def test_python_amount_must_be_an_integer(get_project: Callable[[str], Project]) -> None:
+    source = """
+client = Client.open_for_test(DEFINITIONS)
+for amount in ["nan", "inf", "1e300"]:
+    try:
+        client.add("searches", ["maps"], float(amount))
+    except TypeError:
+        print(len(client.get_status().pending))
+"""
+    assert run_program(get_project("python"), source) == ["0"] * 3
+
+
 def test_python_is_told_of_each_queued_call_that_is_refused(get_project: Callable[[str], Project]) -> None:
     source = """
 events = []

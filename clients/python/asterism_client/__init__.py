@@ -4,6 +4,7 @@ import atexit
 import contextlib
 import functools
 import logging
+import operator
 import multiprocessing.util
 import os
 import re
@@ -123,9 +124,8 @@ class Client:
     @_convert_errors
     def add(self, metric_name: str, leading_values: Sequence[str | float] = (), amount: int = 1) -> None:
         """Adds `amount` to a count or a sum. `leading_values` has all attributes but the last."""
-        self._native.add(
-            metric_name, _format_values(leading_values), max(-_MAX_AMOUNT, min(amount, _MAX_AMOUNT))
-        )
+        clamped_amount = max(-_MAX_AMOUNT, min(operator.index(amount), _MAX_AMOUNT))
+        self._native.add(metric_name, _format_values(leading_values), clamped_amount)
         self._save_if_needed()
 
     @_convert_errors

@@ -143,12 +143,7 @@ fn parse_number(text: &str) -> Option<f64> {
 
 /// Returns the text of ECMAScript's `String(number)`, which the TypeScript client reports.
 fn format_number(number: f64) -> String {
-    match number.abs() {
-        0.0 => "0".into(),
-        ..1e-6 => format!("{number:e}"),
-        ..1e21 => number.to_string(),
-        _ => format!("{number:e}").replace('e', "e+"),
-    }
+    ryu_js::Buffer::new().format(number).into()
 }
 
 /// Returns the decimal text of a count or a sum.
@@ -170,4 +165,12 @@ pub fn parse_metrics(json: impl AsRef<[u8]>) -> Result<Vec<Metric>> {
         _ => serde_json::from_slice(json).map(|document: Document| document.metrics),
     };
     result.map_err(|error| ClientError::Config(error.to_string()))
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn number_between_two_shortest_texts_takes_the_even_one_like_ecmascript() {
+        assert_eq!(super::format_number(128.1_f32.into()), "128.10000610351562");
+    }
 }
