@@ -16,7 +16,9 @@
 
 **Tests.** `directory_of_the_typescript_client_is_a_lost_state_and_is_taken_over`, `directory_that_the_typescript_client_has_taken_over_is_refused`, and their two counterparts in `persistence.test.ts`.
 
-**Cost.** Two to three more `stat` calls per write. The former client's pending measurements stay in the directory, unsent. A client of an earlier release ignores the marker.
+**Cost.** Two to three more `stat` calls per write. The former client's pending measurements are never sent. A client of an earlier release ignores the marker.
 
 **A gap,** found by an independent, model-run test of this fix. A Python client that had only opened the directory had no state yet, so Node did not see it, and both sent a share.
 TypeScript now also recognizes a new store, and Rust takes a directory over only when it loads (`new_store_saves_nothing_once_the_typescript_client_has_used_its_directory`).
+
+**A leak,** found by another such test. The former client's state stayed in the directory, so an opt-out left its values in plaintext. The takeover now removes it, which the first test of each client checks.

@@ -285,7 +285,8 @@ test("a directory of the Rust client is a lost state, and is taken over", async 
   await client.record("m0", ["es"]);
   await client.processPending();
   assert.deepEqual(mock.listEpochs(), []);
-  assert.ok((await readdir(directory)).includes("taken-over-by-typescript"));
+  const names = await readdir(directory);
+  assert.ok(names.includes("taken-over-by-typescript") && !names.includes("state"));
   mock.trueMs += 7 * DAY_MS;
   await mock.drainClient(client);
   assert.deepEqual(mock.listEpochs(), [101]);

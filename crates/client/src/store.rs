@@ -119,6 +119,20 @@ impl FileStore {
         Ok(self.has_file(FOREIGN_NAME)? && !self.has_file(OWN_TAKEOVER_NAME)?)
     }
 
+    /// No opt-out could erase their values and secrets.
+    fn remove_foreign_states(&self) -> io::Result<()> {
+        for entry in std::fs::read_dir(&self.directory)? {
+            let path = entry?.path();
+            let suffix = (path.file_name()).and_then(|name| name.to_str()?.strip_prefix("state."));
+            if suffix.is_some_and(|own| own.starts_with("temporary-") || own.parse::<u64>().is_ok())
+            {
+                std::fs::remove_file(path)?;
+                self.disk.sync_directory("".as_ref())?;
+            }
+        }
+        Ok(())
+    }
+
     fn has_lock_content(&self) -> io::Result<bool> {
         Ok(self.has_file(LOCK_NAME)?
             && std::fs::metadata(self.directory.join(LOCK_NAME))?.len() > 0)
@@ -176,6 +190,9 @@ impl StateStore for FileStore {
         if self.needs_takeover()? {
             open_private_file(&self.directory.join(OWN_TAKEOVER_NAME))?;
             self.disk.sync_directory("".as_ref())?;
+        }
+        if self.has_file(OWN_TAKEOVER_NAME)? {
+            self.remove_foreign_states()?;
         }
         let state = self.read_file(FILE_NAME.as_ref())?;
         self.known_digests = vec![state.as_deref().map(compute_digest)];
@@ -269,9 +286,12 @@ mod tests {
     #[test]
     fn directory_of_the_typescript_client_is_a_lost_state_and_is_taken_over() {
         let directory = tempfile::tempdir().unwrap();
-        std::fs::write(directory.path().join("initialized"), "").unwrap();
+        for name in ["initialized", "state.7"] {
+            std::fs::write(directory.path().join(name), "").unwrap();
+        }
         let mut store = FileStore::open(&directory).unwrap();
         let error = store.load_state().unwrap_err();
+        assert!(!directory.path().join("state.7").exists());
         assert_eq!(error.kind(), std::io::ErrorKind::InvalidData);
         assert!(directory.path().join("taken-over-by-rust").exists());
         store.save_state(b"state").unwrap();

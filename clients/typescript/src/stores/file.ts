@@ -24,6 +24,8 @@ const MARKER_NAME = "initialized";
 const FOREIGN_LOCK_NAME = "lock";
 /** A store has its state, or the marker of a new one. */
 const FOREIGN_STATE_NAMES = ["state", "new"];
+/** The takeover removes these, because no opt-out could erase their values and secrets. */
+const FOREIGN_DATA_NAMES = ["state", "state.tmp"];
 const OWN_TAKEOVER_NAME = "taken-over-by-typescript";
 const FOREIGN_TAKEOVER_NAME = "taken-over-by-rust";
 const MAX_ATTEMPT_COUNT = 1000;
@@ -113,11 +115,16 @@ export class FileStore implements StateStore {
       throw new Error(
         `a client in another language has taken over ${this.directory}, and a user must report with only one`,
       );
-    if (names.includes(OWN_TAKEOVER_NAME)) return true;
-    const hasForeignState = FOREIGN_STATE_NAMES.some((name) => names.includes(name));
-    if (!hasForeignState || !names.includes(FOREIGN_LOCK_NAME)) return false;
-    await writeFile(join(this.directory, OWN_TAKEOVER_NAME), "", { flag: "a", mode: 0o600 });
-    await syncDirectory(this.directory);
+    if (!names.includes(OWN_TAKEOVER_NAME)) {
+      const hasForeignState = FOREIGN_STATE_NAMES.some((name) => names.includes(name));
+      if (!hasForeignState || !names.includes(FOREIGN_LOCK_NAME)) return false;
+      await writeFile(join(this.directory, OWN_TAKEOVER_NAME), "", { flag: "a", mode: 0o600 });
+      await syncDirectory(this.directory);
+    }
+    for (const name of FOREIGN_DATA_NAMES.filter((name) => names.includes(name))) {
+      await rm(join(this.directory, name), { force: true });
+      await syncDirectory(this.directory);
+    }
     return true;
   }
 
