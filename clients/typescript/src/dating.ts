@@ -84,13 +84,13 @@ function listOffsets(dating: Dating, bin: Bin): number[] {
   const hasStep = Math.abs(stepMs) > getToleranceMs(schedule);
   const uptimeOffsetMs = reading.offsetMs + (hasStep ? stepMs : 0);
   // The end of a virtual machine's pause looks like a forward step, so such a step is only a further
-  // possibility, unless it explains the change of the offset.
-  if (!hasStep || (stepMs < 0 && hasSystemUptime) || (!isUnchanged && isPrevious(uptimeOffsetMs)))
+  // possibility, unless it explains the change of the offset. During that pause the uptime stands still
+  // too, so the lack of a step excludes no offset.
+  if (hasStep && ((stepMs < 0 && hasSystemUptime) || (!isUnchanged && isPrevious(uptimeOffsetMs))))
     offsetsMs = [];
   // A page's uptime stops during sleep, so it only shows that a call is not more recent.
   offsetsMs = offsetsMs.filter((offsetMs) => hasSystemUptime || offsetMs <= uptimeOffsetMs);
-  const isOwn = hasSystemUptime && bin.origin?.instanceId === origin?.instanceId;
-  if (offsetsMs.length === 0 || (isOwn && !isUnchanged))
+  if (offsetsMs.length === 0 || (hasSystemUptime && !isUnchanged))
     offsetsMs.push(...selectPlausible([uptimeOffsetMs]));
   return offsetsMs;
 }

@@ -5,8 +5,10 @@
  * measurement is kept only on evidence. Each check returns `undefined` if it cannot tell.
  */
 
+import { measureStepMs } from "./dating.js";
 import { MAX_CLOCK_ERROR_MS, type Schedule } from "./protocol/schedule.js";
 import type { JsonObject } from "./requests.js";
+import type { ClockLag, ClockOrigin } from "./state-data.js";
 
 /**
  * If no service tells the time, a single value of this age still counts in the announced epoch. It
@@ -33,6 +35,21 @@ export function checkRestoredTime(
   const wasAhead = recordedMs > Math.max(nowMs, serviceMs[0]);
   if (wasAhead || nowMs > serviceMs[1] + MAX_CLOCK_ERROR_MS) return undefined;
   return checkAge(nowMs - recordedMs, startMs, serviceMs, nowMs);
+}
+
+/**
+ * Returns whether the clock and the uptime have both lost time since `previous`, as in a paused virtual
+ * machine, so that no age is known. The clock is now at least `minLagMs` behind the services.
+ */
+export function hasClockPaused(
+  previous: ClockLag | undefined,
+  minLagMs: number,
+  origin: ClockOrigin | undefined,
+): boolean {
+  const stepMs = measureStepMs(previous?.origin, origin);
+  if (!previous || stepMs === undefined) return false;
+  const growthMs = minLagMs - previous.maxMs;
+  return Math.min(minLagMs, growthMs, growthMs + stepMs) > MAX_CLOCK_ERROR_MS;
 }
 
 /** Returns whether `ageMs` ago was after `startMs`. */

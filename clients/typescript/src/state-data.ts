@@ -49,6 +49,8 @@ export interface Total {
   id: string;
   /** Identifies its latest change, so that a call whose write has failed can be retracted. */
   updateId: string;
+  /** `updateId` when a later part was added. Only an earlier release changes this part after that. */
+  finalUpdateId?: string;
   metricId: string;
   metricName: string;
   numbering: string;
@@ -103,6 +105,12 @@ export interface ClockOrigin {
   bootId?: string;
 }
 
+/** The most by which the local clock was behind the services at the latest announcement. */
+export interface ClockLag {
+  maxMs: number;
+  origin?: ClockOrigin;
+}
+
 /** Equal measurements. */
 export type SentMeasurement = [count: number, metricId: string, ...values: string[]];
 
@@ -153,6 +161,7 @@ export interface EpochState extends EpochKey {
   announcedMs?: number;
   /** The local clock disagreed with the services, so a slot derived from it would mark the client. */
   isClockWrong?: boolean;
+  lag?: ClockLag;
   /** Only one upload per epoch is resumed, because equal envelopes let the relay link two sessions. */
   hasResumedUpload?: boolean;
   /** The randomness replicas have confirmed that this epoch's key is destroyed. */

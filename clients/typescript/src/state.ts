@@ -30,7 +30,7 @@ import {
   observeSession,
   type LaterWindows,
 } from "./relay/session-budget.js";
-import { checkAge, checkRestoredTime, type TimeBounds } from "./single-values.js";
+import { checkAge, checkRestoredTime, hasClockPaused, type TimeBounds } from "./single-values.js";
 import type {
   Entry,
   EpochKey,
@@ -288,8 +288,10 @@ export class State {
     const [schedule, { holdUntilKeyDestroyed }] = [this.getSchedule(epoch), this.config];
     const epochs = (this.data.epochsByNumbering[schedule.numbering] ??= []);
     const localCloseMs = schedule.estimateLocalCloseMs(epoch, nowMs);
-    const observation = { localCloseMs, announcedMs: nowMs, isClockWrong };
+    const lag = { maxMs: serviceMs[1] - nowMs, origin: this.config.readClockOrigin() };
+    const observation = { localCloseMs, announcedMs: nowMs, isClockWrong, lag };
     const pinned = epochs.at(-1);
+    const isAgeUnknown = hasClockPaused(pinned?.lag, serviceMs[0] - nowMs, lag.origin);
     // A relay can serve a signed key that a reseed has replaced. No evaluation passes under it.
     if (signed && pinned?.epoch === epoch && !hasRandomness(pinned)) pinned.publicKey = publicKey;
     if (!pinned || epoch > pinned.epoch) {
@@ -320,6 +322,9 @@ export class State {
         this.eraseSecrets(earlier.epoch);
       }
     }
+    const isEarlier = (entry: Entry) => entry.recordedMs < schedule.getStartMs(epoch);
+    const undated = isAgeUnknown ? this.listUndecidedSingleValues(schedule).filter(isEarlier) : [];
+    this.dropEntries("expired", (entry) => undated.includes(entry));
     this.expireSingleValues(epoch, serviceMs);
     this.removeUnusedEpochs();
   }

@@ -49,16 +49,12 @@ export class Timeline {
   }
 
   /**
-   * Returns the IDs of the bins whose calls are certainly of the period of `created`, the latest first.
-   * `undefined` stands for the dated calls of its estimated epoch.
+   * Returns the latest bin if it has the slot of `created`. The dated calls never count as concurrent,
+   * because the clock may have stood still since their reading.
    */
-  listConcurrentBinIds(created: Bin): (number | undefined)[] {
-    const { bins, reading } = this.data;
-    const last = bins.at(-1);
-    if (last && !this.haveSameSlot(last, created)) return [];
-    const isRecent =
-      bins.length <= 1 && reading && this.isSameSlot(reading.localMs, created.lastMs);
-    return [...(last ? [last.id] : []), ...(isRecent ? [undefined] : [])];
+  findConcurrentBin(created: Bin): Bin | undefined {
+    const last = this.data.bins.at(-1);
+    return last && this.haveSameSlot(last, created) ? last : undefined;
   }
 
   /**

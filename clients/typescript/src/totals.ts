@@ -35,9 +35,13 @@ export class Totals {
     private readonly reportDrop: (total: Total, reason: DropReason) => void,
   ) {
     if (data.isDisabled) delete data.aggregates;
-    // A page of release 0.3.1 does not erase them at an opt-out.
-    if (data.aggregates && data.aggregates.enableCount !== (data.enableCount ?? 0)) this.endGap();
     for (const total of this.listAll()) this.migrateTotal(total);
+    for (const part of this.listAll()) this.moveLatestValues(part);
+    // A page of release 0.3.1 does not erase them at an opt-out, and counts an `enable` without one too.
+    if (data.aggregates && data.aggregates.enableCount !== (data.enableCount ?? 0)) {
+      this.dropTotals("expired", () => true);
+      this.endGap();
+    }
   }
 
   /** Notes that collection resumes now, after an opt-out or a lost state has erased calls. */
@@ -98,16 +102,17 @@ export class Totals {
       hasOnDrop: this.config.hasOnDrop || undefined,
     };
     this.checkTotal(metric, later);
-    const concurrent = timeline
-      .listConcurrentBinIds(created)
-      .map((binId) => this.findPart({ ...later, binId }))
-      .find(Boolean);
+    const concurrentBin = timeline.findConcurrentBin(created);
+    const concurrent = concurrentBin && this.findPart({ ...later, binId: concurrentBin.id });
     if (concurrent && absorbsTotal(metric, concurrent, later)) return undefined;
     later.binId = this.insertBin(numbering, timeline, created).id;
     const previous = this.findPart(later);
     if (previous)
       this.replaceTotal(previous, { ...mergeTotals(metric, previous, later), updateId });
-    else this.getAggregates().totals.push(later);
+    else {
+      for (const part of this.listParts(later)) part.finalUpdateId ??= part.updateId;
+      this.getAggregates().totals.push(later);
+    }
     return { updateId, previous };
   }
 
@@ -208,12 +213,14 @@ export class Totals {
 
   /** Returns the latest part with the bin, the period and the leading values of `other`. */
   private findPart(other: Total): Total | undefined {
+    return this.listParts(other).findLast((part) => part.binId === other.binId);
+  }
+
+  /** Returns the parts with the period and the leading values of `other`. */
+  private listParts(other: Total): Total[] {
     const key = this.formatKey(other);
-    return this.listAll().findLast(
-      (part) =>
-        part.binId === other.binId &&
-        part.metricId === other.metricId &&
-        this.formatKey(part) === key,
+    return this.listAll().filter(
+      (part) => part.metricId === other.metricId && this.formatKey(part) === key,
     );
   }
 
@@ -284,6 +291,17 @@ export class Totals {
     total.binId = created.id;
     delete total.unconfirmed;
     bins.push(created);
+  }
+
+  /** An earlier release writes its call to the first part of a total, but the last one decides. */
+  private moveLatestValues(part: Total): void {
+    const { updateId, finalUpdateId = updateId } = part;
+    const metric = updateId && updateId !== finalUpdateId ? this.findMetric(part) : undefined;
+    if (!metric) return;
+    part.finalUpdateId = updateId;
+    const last = this.listParts(part).at(-1) ?? part;
+    const merged = mergeTotals(metric, last, isSummed(metric) ? { ...part, number: 0 } : part);
+    Object.assign(last, merged);
   }
 
   /** Returns `undefined` for the total of another client's metric or schedule. */

@@ -5,10 +5,12 @@ import { once } from "node:events";
 import { readFile } from "node:fs/promises";
 import { test } from "node:test";
 import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
+import { dateBins } from "../src/dating.js";
 import { Client, parseMetrics, type MetricDefinition, type StateStore } from "../src/index.js";
 import { hashParts } from "../src/protocol/encoding.js";
 import { Metric } from "../src/protocol/metric.js";
 import { Schedule } from "../src/protocol/schedule.js";
+import type { StateData } from "../src/state-data.js";
 import { FileStore } from "../src/stores/file.js";
 import { startCluster } from "./harness/cluster.js";
 import { MockRelays } from "./harness/mock-relays.js";
@@ -238,14 +240,63 @@ test("the stores of releases 0.3.1 and 0.4.0 open with their measurements and to
   }
 });
 
-test("an opt-out and opt-in by a page of release 0.3.1 erase the totals", async () => {
+function editState(mock: Mock, edit: (data: StateData) => void): void {
+  const data = JSON.parse(mock.state?.replace(/^2:\w+:/, "") ?? "") as StateData;
+  edit(data);
+  const json = JSON.stringify(data);
+  mock.state = `2:${bytesToHex(hashParts(utf8ToBytes(`2:${json}`)))}:${json}`;
+}
+
+test("an opt-in by a page of release 0.3.1 erases the totals, and the application is told", async () => {
   const mock = new Mock();
   const client = await mock.openClient({ metrics });
   await client.add("searches");
-  const data = JSON.parse(mock.state?.replace(/^2:\w+:/, "") ?? "") as object;
-  const json = JSON.stringify({ ...data, enableCount: 1 });
-  mock.state = `2:${bytesToHex(hashParts(utf8ToBytes(`2:${json}`)))}:${json}`;
+  editState(mock, (data) => (data.enableCount = 1));
   assert.deepEqual(await listValues(client), []);
+  await client.processPending();
+  assert.equal(mock.drops.length, 1);
+});
+
+test("the call of a page of release 0.4.0-dev is the last, although it changes the first part", async () => {
+  const theme = { name: "theme", aggregate: "last" as const, attributes: [{ name: "color" }] };
+  const mock = Object.assign(new Mock(), { registeredMetrics: [theme] });
+  const client = await mock.openClient({ metrics: [theme] });
+  await client.set("theme", ["dark"]);
+  await client.processPending();
+  await client.set("theme", ["light"]);
+  editState(mock, ({ aggregates }) => {
+    assert.equal(aggregates?.totals.length, 2);
+    Object.assign(aggregates.totals[0], { values: ["system"], updateId: "1" });
+  });
+  assert.deepEqual(await listValues(client), ["system"]);
+  await client.set("theme", ["light"]);
+  assert.deepEqual(await listValues(client), ["light"]);
+});
+
+test("a call before a pause of the clock and the uptime is not dated by the later offset", () => {
+  const schedule = new Schedule();
+  const localMs = schedule.getStartMs(100) + 3 * DAY_MS;
+  const origin = { originMs: 0, instanceId: 1 };
+  const [previous, reading] = [0, 5 * DAY_MS].map((offsetMs) => ({ localMs, offsetMs }));
+  const bin = { id: 1, firstMs: localMs, lastMs: localMs, minEpoch: 100, origin };
+  for (const hasSystemUptime of [false, true]) {
+    const dating = { schedule, currentEpoch: 101, previous, reading, origin, hasSystemUptime };
+    assert.deepEqual(dateBins(dating, [bin]), [[100, 101]]);
+  }
+});
+
+test("a call of an earlier process before a forward step is not dated by the first offset", () => {
+  const schedule = new Schedule();
+  const localMs = schedule.getStartMs(100) + 2 * DAY_MS;
+  const [origin, laterOrigin] = [0, 3].map((dayCount) => ({
+    originMs: dayCount * DAY_MS,
+    instanceId: dayCount,
+    bootId: "1",
+  }));
+  const reading = { localMs: localMs + 3 * DAY_MS, offsetMs: -3 * DAY_MS };
+  const dating = { schedule, currentEpoch: 100, reading, origin: laterOrigin };
+  const bin = { id: 1, firstMs: localMs, lastMs: localMs, origin };
+  assert.deepEqual(dateBins({ ...dating, hasSystemUptime: true }, [bin]), [[99, 100]]);
 });
 
 test("the test mode returns what a real client would report", async () => {

@@ -1,6 +1,7 @@
 /** A single value counts only in the epoch of its recording, whatever the local clock shows. */
 
 import assert from "node:assert/strict";
+import os from "node:os";
 import { test } from "node:test";
 import { MockRelays } from "./harness/mock-relays.js";
 import { METRICS, Mock, SCHEDULE } from "./harness/mock.js";
@@ -183,5 +184,22 @@ test("a forwarded evaluation decides a disputed epoch without a request to a rep
     await client.record("m0", ["es"]);
     assert.equal((await client.processPending()).acknowledgedCount, Number(!isRelayBehind));
     assert.ok(mock.urls.every((url) => url.includes("relay")));
+  }
+});
+
+test("a clock that stands still with the uptime moves no value to the next epoch", async (context) => {
+  for (const mock of [new Mock(), new MockRelays()]) {
+    const both = [...metrics, METRICS[1]];
+    mock.registeredMetrics = both;
+    mock.replaceSystemClocks(context);
+    const client = await mock.openClient({ metrics: both });
+    await client.record("m1", ["es"]);
+    await mock.drainClient(client);
+    await client.record("m0", ["es"]);
+    mock.trueMs += 8 * DAY_S * 1000;
+    mock.clockErrorMs = -8 * DAY_S * 1000;
+    context.mock.method(os, "uptime", () => (mock.trueMs + mock.clockErrorMs) / 1000);
+    await mock.drainClient(client);
+    assert.deepEqual([mock.listEpochs(), mock.drops.length], [[100], 1], mock.constructor.name);
   }
 });

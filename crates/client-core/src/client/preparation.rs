@@ -294,6 +294,7 @@ impl ClientCore {
             partition.drop_retired_metrics(&retired_ids, drops);
             partition.retire_ended_epochs(announcement, config, now_ms, drops);
             partition.expire_queued_totals(&config.metrics, drops);
+            partition.observe_lags(time_ms, config, self.uptime_ms, now_ms);
             partition.expire_single_values(time_ms, config, self.uptime_ms, now_ms, drops);
             partition.expire_measurements(config.has_session_budget(), Some(epoch), now_ms, drops);
             let end_ms = partition.schedule.end_ms(epoch);

@@ -331,24 +331,13 @@ impl Partition {
         later.clone().encode_number(metric)
     }
 
-    /// Whether a call changes nothing, in view of calls that are certainly of its period.
+    /// Whether a call changes nothing in the bin of its slot. The dated calls absorb none, because
+    /// the clock may have stood still since their reading.
     fn is_absorbed(&self, metric: &Metric, later: &Total, times: &CallTimes) -> bool {
-        let Aggregates { period, bins, .. } = &self.aggregates;
-        if !(bins.last()).is_none_or(|bin| self.has_same_slot(&bin.times, times)) {
-            return false;
-        }
-        let slot = self.estimate_slot(times.first_ms);
-        let is_period_recent = bins.len() <= 1
-            && (self.aggregates.reading)
-                .is_some_and(|own| self.estimate_slot(own.local_ms) == slot);
-        let period = period
-            .as_ref()
-            .filter(|own| is_period_recent && own.0 == slot.0);
-        let earlier = (bins
-            .last()
-            .and_then(|bin| bin.totals.find_total(metric, later)))
-        .or_else(|| period?.1.find_total(metric, later));
-        earlier.is_some_and(|earlier| earlier.absorbs(metric, later))
+        (self.aggregates.bins.last())
+            .filter(|bin| self.has_same_slot(&bin.times, times))
+            .and_then(|bin| bin.totals.find_total(metric, later))
+            .is_some_and(|earlier| earlier.absorbs(metric, later))
     }
 
     fn has_same_slot(&self, earlier: &CallTimes, later: &CallTimes) -> bool {
@@ -402,7 +391,6 @@ impl Partition {
             last_ms: now_ms,
             min_epoch: self.get_pinned_key().map(|key| key.epoch),
             origin_ms: self.aggregates.origin_ms,
-            is_own: true,
         }
     }
 

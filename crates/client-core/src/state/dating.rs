@@ -33,9 +33,6 @@ pub(super) struct CallTimes {
     pub min_epoch: Option<Epoch>,
     /// The local time minus the uptime, which changes only when the clock is set.
     pub origin_ms: Option<i64>,
-    /// This process has made the calls.
-    #[serde(skip)]
-    pub is_own: bool,
 }
 
 /// What the client knows at a reading of the clock.
@@ -113,11 +110,12 @@ impl Dating {
         let has_step = step_ms.unsigned_abs() > get_tolerance_ms(&self.schedule);
         let uptime_offset_ms = offset_ms.saturating_add(if has_step { step_ms } else { 0 });
         // The end of a virtual machine's pause looks like a forward step, so such a step is only a
-        // further possibility, unless it explains the change of the offset.
-        if !has_step || step_ms < 0 || !is_unchanged && is_previous(uptime_offset_ms) {
+        // further possibility, unless it explains the change of the offset. During that pause the
+        // uptime stands still too, so the lack of a step excludes no offset.
+        if has_step && (step_ms < 0 || !is_unchanged && is_previous(uptime_offset_ms)) {
             offsets_ms.clear();
         }
-        if offsets_ms.is_empty() || times.is_own && !is_unchanged {
+        if offsets_ms.is_empty() || !is_unchanged {
             offsets_ms.extend(Some(uptime_offset_ms).filter(is_plausible));
         }
         offsets_ms
@@ -147,4 +145,58 @@ impl Dating {
 /// Returns the largest difference of two times that counts as none.
 pub(super) fn get_tolerance_ms(schedule: &Schedule) -> u64 {
     MAX_CLOCK_OFFSET_MS.min(schedule.get_min_length_ms() / TOLERANCE_DIVISOR)
+}
+
+#[cfg(test)]
+mod tests {
+    use asterism_protocol::ScheduleId;
+
+    use super::*;
+
+    const DAY_MS: i64 = 86_400_000;
+    const EPOCH: Epoch = Epoch::new(100);
+
+    /// Dates a call on day 2 of [`EPOCH`]. The clock was then set forward by `step_ms`, and the next
+    /// reading follows without further uptime.
+    fn date_call(has_previous: bool, step_ms: i64, offset_ms: i64) -> RangeInclusive<Epoch> {
+        let schedule = Schedule {
+            id: ScheduleId::DEFAULT,
+            origin_s: 0,
+            length_s: 604_800,
+            grace_period_s: 0,
+        };
+        let local_ms = schedule.start_ms(EPOCH) + 2 * DAY_MS as u64;
+        let reading = ClockReading {
+            local_ms: local_ms + step_ms as u64,
+            offset_ms,
+        };
+        let dating = Dating {
+            schedule,
+            current_epoch: schedule.epoch_at(reading.get_service_ms()),
+            previous: has_previous.then_some(ClockReading {
+                local_ms,
+                offset_ms: 0,
+            }),
+            reading,
+            origin_ms: Some(step_ms),
+        };
+        let times = CallTimes {
+            first_ms: local_ms,
+            last_ms: local_ms,
+            min_epoch: has_previous.then_some(EPOCH),
+            origin_ms: Some(0),
+        };
+        dating.date_calls([&times].into_iter()).remove(0)
+    }
+
+    #[test]
+    fn call_before_a_pause_of_the_clock_and_the_uptime_is_not_dated_by_the_later_offset() {
+        assert_eq!(date_call(true, 0, 6 * DAY_MS), EPOCH..=EPOCH.next());
+    }
+
+    #[test]
+    fn call_before_a_forward_step_and_the_first_reading_is_not_dated_by_that_offset() {
+        let epochs = date_call(false, 3 * DAY_MS, -3 * DAY_MS);
+        assert_eq!(epochs, Epoch::new(99)..=EPOCH);
+    }
 }

@@ -39,6 +39,9 @@ pub(crate) struct Partition {
     /// It is stored in the [`super::extension`].
     #[serde(skip)]
     pub(super) sent: Vec<SentMeasurement>,
+    /// Those of this process's latest announcement.
+    #[serde(skip)]
+    pub(super) max_lags: Option<super::single_values::MaxLags>,
 }
 
 /// A measurement that can be uploaded.
@@ -65,6 +68,7 @@ impl Partition {
             session_budget: None,
             aggregates: Aggregates::new(has_lost_secret),
             sent: Vec::new(),
+            max_lags: None,
         }
     }
 

@@ -12,7 +12,38 @@ use super::{Drops, Entry, Partition};
 
 use crate::{ClientConfig, DropReason, MAX_CLOCK_OFFSET_MS};
 
+/// The most by which the local clock and the uptime were behind the services at an announcement.
+#[derive(Clone, Copy)]
+pub(crate) struct MaxLags([i64; 2]);
+
 impl Partition {
+    /// Notes an announcement with the time `service_ms`. If the clock and the uptime have both lost time
+    /// since the previous one, as in a paused virtual machine, no age is known. The waiting single values
+    /// are then decided by their recording time, like those of an earlier process.
+    pub fn observe_lags(
+        &mut self,
+        service_ms: &RangeInclusive<u64>,
+        config: &ClientConfig,
+        uptime_ms: Option<u64>,
+        now_ms: u64,
+    ) {
+        let Some(uptime_ms) = uptime_ms else { return };
+        let compute_lags = |ms: u64| [now_ms, uptime_ms].map(|own| ms.wrapping_sub(own) as i64);
+        let [clock_lag_ms, uptime_lag_ms] = compute_lags(*service_ms.start());
+        let previous = (self.max_lags).replace(MaxLags(compute_lags(*service_ms.end())));
+        let has_paused = previous.is_some_and(|MaxLags([clock_ms, uptime_ms])| {
+            let pause_ms = (clock_lag_ms.saturating_sub(clock_ms.max(0)))
+                .min(uptime_lag_ms.saturating_sub(uptime_ms));
+            pause_ms > MAX_CLOCK_OFFSET_MS as i64
+        });
+        let metrics = (config.metrics.iter()).filter(|metric| metric.mode() != Mode::AllValues);
+        for metric in metrics.filter(|_| has_paused) {
+            for entry in self.queues.get_mut(&metric.id()).into_iter().flatten() {
+                entry.is_restored_single_value = true;
+            }
+        }
+    }
+
     /// Drops the unassigned single values of earlier epochs. `service_ms` bounds the time of the
     /// services. If it is one instant, every value is decided.
     pub fn expire_single_values(

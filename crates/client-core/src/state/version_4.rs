@@ -38,7 +38,6 @@ impl Aggregates {
                 last_ms: start_ms,
                 min_epoch: pinned_epoch,
                 origin_ms: None,
-                is_own: false,
             };
             let totals = period.totals;
             migrated.bins.push(Bin { times, totals });

@@ -1,6 +1,7 @@
 //! A single value counts only in the epoch of its recording, whatever the local clock shows.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use asterism_client::*;
@@ -201,6 +202,40 @@ async fn paused_virtual_machine_moves_no_value_to_the_next_epoch() {
         mock.deliver_values(&client, SECOND_VALUES).await;
         assert_eq!(mock.extract_share_flags(SECOND_VALUES), [[true; 2]]);
     }
+}
+
+#[tokio::test]
+async fn clock_that_stands_still_with_the_uptime_moves_no_value_to_the_next_epoch() {
+    /// Has the duration of its pause.
+    struct StoppedClock(Arc<Mock>, AtomicU64);
+
+    impl Clock for StoppedClock {
+        fn read_unix_ms(&self) -> u64 {
+            self.0.read_unix_ms() - self.1.load(Ordering::Relaxed)
+        }
+
+        fn read_uptime_ms(&self) -> Option<u64> {
+            Some(self.read_unix_ms())
+        }
+    }
+
+    let (mock, config) = (Mock::new(), create_config_with_mode(Mode::SingleValue));
+    mock.lock().mode = Mode::SingleValue;
+    let client = mock.open_client(config, MemoryStore::default());
+    let clock = Arc::new(StoppedClock(mock.clone(), 0.into()));
+    let client = client.with_clock(clock.clone());
+    client.record("m1", &SECOND_VALUES).unwrap();
+    mock.drain_client(&client).await;
+    client.record("m0", &FIRST_VALUES).unwrap();
+    mock.advance_time(8 * DAY_S * 1000);
+    clock.1.store(8 * DAY_S as u64 * 1000, Ordering::Relaxed);
+    mock.drain_client(&client).await;
+    assert_eq!(
+        mock.extract_share_flags(FIRST_VALUES),
+        Vec::<[bool; 2]>::new()
+    );
+    mock.deliver_values(&client, SECOND_VALUES).await;
+    assert_eq!(mock.extract_share_flags(SECOND_VALUES), [[true; 2]]);
 }
 
 #[tokio::test(start_paused = true)]
