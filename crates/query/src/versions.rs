@@ -144,6 +144,15 @@ pub fn join_points(mut parts: Vec<VersionPoint<'_>>) -> TrendPoint {
         part.point.absence != Absence::NotCollected && part.report_counts != Some(0..=0)
     };
     let own_point = parts[0].point.clone();
+    // `Absence::BelowThreshold` refers to the threshold of the newest version.
+    let threshold = parts[0].version.metric.threshold();
+    for part in &mut parts {
+        if part.point.absence == Absence::BelowThreshold
+            && part.version.metric.threshold() > threshold
+        {
+            part.point.absence = Absence::Unknown;
+        }
+    }
     let is_collected = |part: &&VersionPoint<'_>| part.point.absence != Absence::NotCollected;
     if !parts.iter().any(has_reports) {
         return (parts.iter().find(is_collected)).map_or(own_point, |part| part.point.clone());

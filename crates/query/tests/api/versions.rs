@@ -91,6 +91,28 @@ async fn trend_continues_across_versions_with_bounds_where_both_have_reports() {
 }
 
 #[tokio::test]
+async fn value_below_the_higher_threshold_of_the_old_version_may_be_above_the_new_one() {
+    for (old_threshold, expected) in [(50, "below_threshold"), (100, "unknown")] {
+        let fixture = Fixture::start().await;
+        let metrics = [("old", old_threshold), ("new", 50)].map(|(name, threshold)| {
+            Metric::new(name, threshold, vec![Attribute::new("theme", 10)]).unwrap()
+        });
+        fixture.cluster.set_epoch_state(3, EpochState::Closed);
+        fixture.cluster.update_view(|view| {
+            let records = Arc::make_mut(&mut view.metric_records);
+            let record = records.entry(metrics[1].id()).or_default();
+            record.first_epoch = Epoch::new(4);
+            record.annotations.supersedes = Some("old".into());
+            view.metrics = metrics.into();
+        });
+        fixture.cluster.add_row(3, 0, &["light"], (200, 200));
+        let path = format!("{NEW_METRIC_PATH}/trend?epoch_count=1&value=dark");
+        let trend: Value = fixture.get_json(&path).await;
+        assert_eq!(trend["points"][0]["absence"], expected);
+    }
+}
+
+#[tokio::test]
 async fn value_with_another_meaning_in_the_old_version_is_not_taken_from_it() {
     let fixture = start_with_two_versions().await;
     let (_, counts) = get_trend(&fixture, "prefix=linux&value=other").await;
