@@ -20,4 +20,6 @@ Dropping retired definitions is not possible, because closed epochs need them an
 **Tests.** `frame_above_the_size_of_the_queue_arrives_behind_a_small_one`, `change_of_the_metadata_sends_no_known_definition`, `node_starts_although_the_metadata_takes_longer_than_the_timeout_of_a_call`,
 `registration_limits_the_size_of_the_retired_definitions_too`, and on real processes `test_nodes_start_and_count_with_over_64_mib_of_metadata`.
 
+That scenario registers 92 MB of definitions, restarts each node, counts a value, and recovers it from empty disks, with 2 shards. With 6 it filled a volume of 5 GB for all three nodes, because each replica stores the definitions in its log and its checkpoint.
+
 **Cost.** A connection's queue can exceed 64 MiB by one frame. A read hashes 32 bytes per metric on each side.

@@ -15,7 +15,7 @@ pytestmark = pytest.mark.long
 
 def test_nodes_start_and_count_with_over_64_mib_of_metadata(create_deployment: DeploymentFactory) -> None:
     """Each retired definition has 3 MB."""
-    deployment = create_deployment()
+    deployment = create_deployment("--shard-count=2")
     cluster, path = deployment.cluster, deployment.directory / "version.toml"
     deployment.start_servers()
 
