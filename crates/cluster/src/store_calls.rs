@@ -23,6 +23,9 @@ use crate::report_log::LogCall;
 /// so a replay that hangs delays no write.
 const MAX_RUNNING_COUNT: usize = 64;
 const MAX_BULK_COUNT: usize = MAX_RUNNING_COUNT / 2;
+/// Writes of this size are repeated one at a time. Together, they could saturate a slow link so that
+/// each times out again, for good.
+const LARGE_WRITE_BYTES: usize = 64 << 10;
 const MIN_BACKOFF_MS: u64 = 50;
 const MAX_BACKOFF_MS: u64 = 1000;
 /// See [`StoreContinuation::get_retry_duration_ms`].
@@ -219,6 +222,18 @@ impl StoreCallTable {
         let due_calls = self.calls.iter().filter(|&(call_id, call)| {
             !self.running.contains_key(call_id) && now_ms >= call.due_ms && !self.is_held(call)
         });
+        // They take turns, so that one that always fails blocks no other.
+        let (large_retries, mut due_calls): (Vec<_>, Vec<_>) =
+            due_calls.partition(|(_, call)| call.is_large_retry());
+        let mut running_calls = (self.running.keys()).filter_map(|id| self.calls.get(id));
+        if !running_calls.any(PendingCall::is_large_retry) {
+            due_calls.extend(
+                large_retries
+                    .into_iter()
+                    .min_by_key(|(_, call)| call.due_ms),
+            );
+        }
+        let due_calls = due_calls.into_iter();
         let mut due_calls =
             Vec::from_iter(due_calls.map(|(&id, call)| (call.continuation.get_priority(), id)));
         due_calls.sort_unstable();
@@ -259,14 +274,14 @@ impl StoreCallTable {
             )),
             (_, result) => result,
         };
-        let is_write = matches!(**call.request, StoreRequest::Create { .. });
+        let write_bytes = call.get_write_bytes();
         match result {
             Ok(response) => {
                 if priority == Priority::Bulk {
                     self.bulk_limit = MAX_BULK_COUNT.min(self.bulk_limit + 1);
                 }
-                if is_write {
-                    self.access.record_write_success();
+                if let Some(size_bytes) = write_bytes {
+                    self.access.record_write_success(size_bytes);
                 }
                 let call = self.calls.remove(&call_id)?;
                 Some((call.continuation, response))
@@ -277,7 +292,7 @@ impl StoreCallTable {
                     self.bulk_limit = self.bulk_limit.div_ceil(2);
                 }
                 let message = format!("{}: {error}", call.request.describe_operation());
-                self.access.record_failure(is_write, &message, now_ms);
+                self.access.record_failure(write_bytes, &message, now_ms);
                 self.error_count += 1;
                 call.due_ms = now_ms + compute_backoff_ms(call_id, call.failure_count);
                 call.failure_count += 1;
@@ -337,6 +352,18 @@ impl StoreCallTable {
 }
 
 impl PendingCall {
+    /// Call it only after the first attempt, which builds the request outside the node's thread.
+    fn get_write_bytes(&self) -> Option<usize> {
+        match &**self.request {
+            StoreRequest::Create { content, .. } => Some(content.len()),
+            _ => None,
+        }
+    }
+
+    fn is_large_retry(&self) -> bool {
+        self.failure_count > 0 && self.get_write_bytes() >= Some(LARGE_WRITE_BYTES)
+    }
+
     fn create_attempt(&self) -> CreateRequest {
         let (request, is_confirming_absence) = (self.request.clone(), self.is_confirming_absence);
         Box::new(move || match &**request {

@@ -139,10 +139,12 @@ impl Metadata {
     /// Returns whether `epoch` may be created, because the snapshot `logged` has its reserved key or
     /// the cluster has no report log.
     pub(super) fn is_key_logged(&self, epoch: Epoch, logged: Option<&Self>) -> bool {
-        let logged_fingerprint = logged.and_then(|logged| logged.get_key(epoch));
-        !self.facts.is_enabled
-            || (self.reserved_keys.get(&epoch))
-                .is_some_and(|key| Some(&compute_fingerprint(key)) == logged_fingerprint)
+        let is_logged = |key| match logged {
+            Some(logged) => logged.get_key(epoch) == Some(&compute_fingerprint(key)),
+            // A leader that was elected during an outage of the store has no snapshot.
+            None => self.supports_v6() && !self.facts.unlogged_keys.contains(&epoch),
+        };
+        !self.facts.is_enabled || self.reserved_keys.get(&epoch).is_some_and(is_logged)
     }
 
     /// Returns whether `epoch` exists, or waits for the log to take a key. A node that starts during an

@@ -21,6 +21,8 @@ use crate::store_calls::StoreContinuation;
 /// A node reads the objects of one assignment while it commits those of the other.
 const ASSIGNMENTS_PER_NODE: usize = 2;
 const RETRY_DELAY_MS: u64 = 500;
+/// An idle node repeats an assignment of this age, so that a slow one does not hold up the replay.
+const STRAGGLER_AGE_MS: u64 = 10_000;
 /// Each change makes every node save the metadata.
 const PROGRESS_INTERVAL_MS: u64 = 2000;
 /// After failures for this long, reads stop waiting for a replay that is no rebuild. P3 allows 10 minutes.
@@ -43,7 +45,8 @@ struct Run {
     metadata: Arc<Metadata>,
     scanner: LogScanner,
     plan: Option<ReplayPlan>,
-    assigned_nodes: Vec<NodeId>,
+    /// Each has its start time. The first node to finish a range ends it for all.
+    attempts: Vec<(NodeId, ObjectRange, u64)>,
     /// The objects that the last node to try could not read, each with its error.
     unreadable_objects: BTreeMap<(StreamId, u64), String>,
     barrier: Option<Barrier>,
@@ -149,9 +152,14 @@ impl Coordinator {
             RunCall::Barrier(shard) => return run.record_barrier_read(shard, response, now_ms),
             RunCall::Assignment(node, range) => (node, range),
         };
+        let mut attempts = run.attempts.iter();
+        let Some(index) = attempts.position(|own| (own.0, &own.1) == (node, &range)) else {
+            return;
+        };
         let plan = run.plan.as_mut().expect("an assignment follows the scan");
         match response {
             Response::Replayed(report) => {
+                run.attempts.retain(|own| own.1 != range);
                 plan.positions.merge(&report.positions);
                 plan.has_damage |= report.has_damage;
                 plan.has_unopened_object |= report.has_unopened_object;
@@ -171,13 +179,13 @@ impl Coordinator {
                 return run.send_assignment(context, run_id, node, range);
             }
             _ => {
-                plan.return_range(range);
+                run.attempts.remove(index);
+                if run.attempts.iter().all(|own| own.1 != range) {
+                    plan.return_range(range);
+                }
                 run.last_failure_ms = now_ms;
                 self.backoffs_ms.insert(node, now_ms + RETRY_DELAY_MS);
             }
-        }
-        if let Some(index) = run.assigned_nodes.iter().position(|&other| other == node) {
-            run.assigned_nodes.swap_remove(index);
         }
         self.advance_run(context, inputs, run_id);
     }
@@ -199,15 +207,12 @@ impl Coordinator {
         let nodes = Vec::from_iter(nodes);
         for max_count in 0..ASSIGNMENTS_PER_NODE {
             for &node in &nodes {
-                if run
-                    .assigned_nodes
-                    .iter()
-                    .filter(|&&other| other == node)
-                    .count()
-                    <= max_count
-                    && let Some(range) = run.plan.as_mut().and_then(ReplayPlan::assign_range)
+                let count = run.attempts.iter().filter(|own| own.0 == node).count();
+                if count <= max_count
+                    && let Some(range) = (run.plan.as_mut().and_then(ReplayPlan::assign_range))
+                        .or_else(|| run.find_straggler(now_ms).filter(|_| count == 0))
                 {
-                    run.assigned_nodes.push(node);
+                    run.attempts.push((node, range.clone(), now_ms));
                     run.send_assignment(context, run_id, node, range);
                 }
             }
@@ -235,7 +240,7 @@ impl Run {
             id,
             scanner: LogScanner::new(id.epoch),
             plan: None,
-            assigned_nodes: Vec::new(),
+            attempts: Vec::new(),
             unreadable_objects: BTreeMap::new(),
             // The close has a barrier of its own.
             barrier: (record.may_lack_commits())
@@ -251,6 +256,15 @@ impl Run {
 
     fn get_record(&self) -> &EpochRecord {
         &self.metadata.epochs[&self.id.epoch]
+    }
+
+    /// Returns the oldest range whose attempts are all older than [`STRAGGLER_AGE_MS`].
+    fn find_straggler(&self, now_ms: u64) -> Option<ObjectRange> {
+        let mut ranges = self.attempts.iter().map(|own| &own.1);
+        let is_late = |range: &&ObjectRange| {
+            (self.attempts.iter()).all(|own| own.1 != **range || now_ms >= own.2 + STRAGGLER_AGE_MS)
+        };
+        ranges.find(is_late).cloned()
     }
 
     /// Takes the `errors` of the assignment `range`. An object is skipped only after a second one.

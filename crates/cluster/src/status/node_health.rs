@@ -135,7 +135,11 @@ impl Inspector<'_> {
         let mut shards = record.iter().flat_map(|record| record.iterate_shards());
         let has_leader =
             shards.any(|(shard, _)| self.find_leader(RaftGroupId::Shard(epoch, shard)).is_some());
-        (!has_leader).then_some(NodeFault::NoIntakeLeader(epoch))
+        // Like any other effect of an outage of the whole store, that is no fault of this node.
+        let awaits_log = record.is_none()
+            && metadata.has_epoch_or_awaits_log(epoch)
+            && self.context.store_calls.access.get_failure().is_some();
+        (!has_leader && !awaits_log).then_some(NodeFault::NoIntakeLeader(epoch))
     }
 
     fn find_storage_fault(&self, metadata: &Metadata, has_caught_up: bool) -> Option<NodeFault> {

@@ -20,6 +20,8 @@ const PROBE_INTERVAL_MS: u64 = 5000;
 const FAILURE_PROBE_INTERVAL_MS: u64 = 1000;
 /// Shorter failures isolate no node. A probe that runs this long counts as another failure.
 const ISOLATION_DELAY_MS: u64 = 3000;
+/// It exceeds a jumbo packet, so that a link that passes only small packets fails it too.
+static PROBE_CONTENT: [u8; 16 << 10] = [0; _];
 const ABSENT_KEY: &str = "read-check";
 
 /// What a node tells its peers of its access. Each age counts from the start of the probe.
@@ -44,6 +46,8 @@ pub(crate) struct StoreAccess {
     is_write_probe: bool,
     probe_failure: Option<StoreFailure>,
     write_failure: Option<StoreFailure>,
+    /// Only a write of at least this size ends `write_failure`.
+    min_write_bytes: usize,
     /// The start of the last probe that has succeeded.
     proven_ms: Option<u64>,
     is_write_proven: bool,
@@ -149,7 +153,7 @@ impl StoreAccess {
         Some(match self.is_write_probe {
             true => StoreRequest::Create {
                 key: CREATE_CHECK_KEY.into(),
-                content: Bytes::new(),
+                content: Bytes::from_static(&PROBE_CONTENT),
             },
             false => StoreRequest::Read {
                 key: ABSENT_KEY.into(),
@@ -189,18 +193,26 @@ impl StoreAccess {
         };
     }
 
-    pub(super) fn record_write_success(&mut self) {
-        let had_failure = self.get_failure().is_some();
-        self.write_failure = None;
-        self.log_change(had_failure);
+    pub(super) fn record_write_success(&mut self, size_bytes: usize) {
+        if size_bytes >= self.min_write_bytes {
+            let had_failure = self.get_failure().is_some();
+            (self.write_failure, self.min_write_bytes) = (None, 0);
+            self.log_change(had_failure);
+        }
     }
 
     /// Any failure advances the next probe, which shows whether it concerns only that request.
-    pub(super) fn record_failure(&mut self, is_write: bool, message: &str, now_ms: u64) {
+    pub(super) fn record_failure(
+        &mut self,
+        write_bytes: Option<usize>,
+        message: &str,
+        now_ms: u64,
+    ) {
         if let Probe::Due { start_ms } = &mut self.probe {
             *start_ms = (*start_ms).min(now_ms + FAILURE_PROBE_INTERVAL_MS);
         }
-        if is_write {
+        if let Some(size_bytes) = write_bytes {
+            self.min_write_bytes = (size_bytes.min(PROBE_CONTENT.len())).max(self.min_write_bytes);
             let had_failure = self.get_failure().is_some();
             StoreFailure::record_error(&mut self.write_failure, message.into(), now_ms);
             self.log_change(had_failure);

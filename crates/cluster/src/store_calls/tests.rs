@@ -147,14 +147,58 @@ fn cancelled_call_is_neither_repeated_nor_answered() {
 #[test]
 fn failed_write_counts_as_missing_access_until_a_write_succeeds() {
     let mut access = StoreAccess::default();
-    access.record_failure(true, "read-only", 0);
+    access.record_failure(Some(0), "read-only", 0);
     for now_ms in [10_000, 20_000] {
         let probe = access.poll_probe(now_ms);
         assert!(matches!(probe, Some(StoreRequest::Create { .. })));
-        access.record_failure(true, "read-only", now_ms);
+        access.record_failure(Some(0), "read-only", now_ms);
         access.finish_probe(Err("read-only".into()), now_ms);
         assert_eq!(access.get_failure().unwrap().since_ms, 0);
     }
-    access.record_write_success();
+    access.record_write_success(0);
     assert_eq!(access.get_failure(), None);
+}
+
+impl Fixture {
+    fn start_write(&mut self, index: u64, size_bytes: usize) {
+        let request = StoreRequest::Create {
+            key: index.to_string(),
+            content: vec![0; size_bytes].into(),
+        };
+        (self.table).insert_call(Box::new(move || request), StoreContinuation::Facts(index));
+        self.advance_time(0);
+    }
+}
+
+#[test]
+fn large_writes_are_repeated_one_at_a_time_and_in_turn() {
+    let mut fixture = Fixture::new();
+    (0..8).for_each(|index| fixture.start_write(index, 1 << 20));
+    assert_eq!(fixture.attempts.len(), 8);
+    (0..8).for_each(|_| fixture.fail_attempt());
+    fixture.advance_time(MAX_BACKOFF_MS);
+    fixture.fail_attempt();
+    fixture.advance_time(MAX_BACKOFF_MS);
+    for _ in 0..8 {
+        assert_eq!(fixture.attempts.len(), 1);
+        assert_eq!(fixture.finish_attempt(None), Some(StoreResponse::Done));
+    }
+    assert_eq!(fixture.store.objects.len(), 8);
+}
+
+#[test]
+fn failure_of_a_write_ends_only_with_one_that_exceeds_a_packet() {
+    let mut fixture = Fixture::new();
+    fixture.start_write(0, 20_000);
+    fixture.fail_attempt();
+    fixture.start_write(1, 0);
+    assert_eq!(fixture.finish_attempt(None), Some(StoreResponse::Done));
+    assert!(fixture.table.access.get_failure().is_some());
+
+    let request = fixture.table.access.poll_probe(0).unwrap();
+    assert!(matches!(&request, StoreRequest::Create { content, .. } if content.len() > 9000));
+    (fixture.table).insert_call(Box::new(move || request), StoreContinuation::Probe);
+    fixture.advance_time(0);
+    fixture.finish_attempt(None);
+    assert_eq!(fixture.table.access.get_failure(), None);
 }

@@ -39,6 +39,7 @@ mod rollbacks;
 mod stale_views;
 mod stalls;
 mod store_faults;
+mod store_outage_rollover;
 mod witnesses;
 
 use asterism_cluster_api::{ClusterStatus, EpochStatus};

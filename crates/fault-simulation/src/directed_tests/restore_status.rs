@@ -299,10 +299,9 @@ fn unverified_vote_marks_its_epoch_if_the_store_returns_without_its_reports_afte
     }
     simulation.replace_disk(NODES[1], old_disk, 100);
     simulation.run_for(540_000);
-    // The confirmed time waits for the next epoch, which this leader creates once it has read the log.
     assert_eq!(
         simulation.fetch_status().unwrap().epochs[0].state,
-        EpochState::Grace
+        EpochState::Closing
     );
     simulation.store.outage = None;
     simulation.roll_back_store();

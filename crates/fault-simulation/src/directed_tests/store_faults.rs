@@ -208,6 +208,18 @@ fn rebuild_is_exact_without_the_store_on_one_node() {
 }
 
 #[test]
+fn idle_nodes_repeat_the_assignments_of_one_whose_reads_hang() {
+    let mut simulation = start_loaded_cluster(150);
+    simulation.run_for(30_000);
+    erase_all_disks(&mut simulation);
+    (simulation.store.node_outages).insert(NodeId(3), StoreOutage::HungReads);
+    recover_cluster(&mut simulation);
+    wait_for_rebuild_end(&mut simulation, 45_000);
+    simulation.store.node_outages.clear();
+    finish_without_loss(simulation);
+}
+
+#[test]
 fn outage_of_the_whole_store_raises_a_cause_and_makes_no_node_unhealthy() {
     [StoreOutage::Refused, StoreOutage::Hung]
         .into_par_iter()

@@ -51,6 +51,8 @@ pub(crate) enum StoreOutage {
     ResponsesLost,
     /// A proxy answers each request with status 404.
     NotFound,
+    /// Each read of a stream's object times out, as if the link dropped large packets.
+    HungReads,
     /// Each write fails at once, and the other requests succeed.
     ReadOnly,
     /// Serves one request per [`THROTTLED_INTERVAL_MS`] on average, and refuses the others.
@@ -92,6 +94,10 @@ impl LogStore {
         if outage == Some(StoreOutage::ReadOnly) && !matches!(request, StoreRequest::Create { .. })
         {
             outage = None;
+        }
+        if outage == Some(StoreOutage::HungReads) {
+            let is_object = matches!(&request, StoreRequest::Read { key } if ObjectId::parse_key(key).is_some());
+            outage = is_object.then_some(StoreOutage::Hung);
         }
         let memory = match self.misconfigured_nodes.contains(&node) {
             true => &mut self.foreign_memory,
