@@ -1,6 +1,7 @@
 """Scenarios of former known issues with large sizes, which must pass."""
 
 import signal
+from functools import partial
 
 import pytest
 
@@ -30,11 +31,15 @@ def test_nodes_start_and_count_with_over_64_mib_of_metadata(create_deployment: D
         path.write_text(metric.format_toml())
         repeat_command("metrics", "apply", str(path))
         repeat_command("metrics", "retire", metric.name, "--yes")
+
+    def is_healthy(url: str) -> bool:
+        return cluster.endpoints.send_request(url).status == 200
+
     for node_id, node in deployment.nodes.items():
         node.kill_process(signal.SIGTERM)
         node.start_process()
         url = f"{node.get_url('collector')}/healthz"
-        is_ready = poll_condition(lambda url=url: cluster.endpoints.send_request(url).status == 200, 60)
+        is_ready = poll_condition(partial(is_healthy, url), 60)
         check_promise(is_ready, f"node {node_id} is not ready 60 s after its restart")
     deployment.deliver_cohort("common", 60)
     deployment.wait_for_counts({"common": 60})
