@@ -5,7 +5,7 @@
 //! anchor                                     empty; its inode tells the directory from a copy
 //! reserve                                    released when the disk is full
 //! spare-inodes/INDEX                         empty; removed when the volume has no free inodes
-//! relay-versions                             the reported versions of the relays' disks
+//! relay-versions                             the collector's, as a witness of the relays' disks
 //! metadata/DISK/…                            as below
 //! metadata-copy/SEQUENCE                     the last adopted metadata, for a recovery
 //! obsolete/NAME                              removed files of the metadata, until they are overwritten

@@ -21,7 +21,6 @@
 //! | `replica` | Consensus, apply, checkpoints and channels |
 //! | `disk_monitor` | Free space and disk failures |
 //! | `reserve_file` | Space that is released on a full disk |
-//! | `relay_versions` | Saves the versions of the relays' disks |
 //! | `peers`, `metadata_sync` | The other nodes, and this node's copy of the metadata |
 //! | `state_file`, `boot` | Save the node state and the metadata, and read the data directory at the start |
 //! | `context` | The time, random numbers, and the queues of the components' effects |
@@ -63,7 +62,6 @@ mod node_state;
 mod peers;
 mod rebuild;
 mod recovery;
-mod relay_versions;
 mod replica;
 mod report_log;
 mod requests;

@@ -14,8 +14,8 @@
 //!
 //! After a loss, `replay` takes reports from the report log through step 4.
 //!
-//! Step 1 is in `server`, and the others are in `ingest`. The collector keeps no durable state, and
-//! acknowledges a report only after the cluster has.
+//! Step 1 is in `server`, and the others are in `ingest`. The collector keeps no durable state, apart from the
+//! versions of the relays' disks. It acknowledges a report only after the cluster has.
 
 mod certificate_probe;
 mod config;
@@ -34,6 +34,8 @@ use asterism_cluster_api::Cluster;
 use asterism_credentials::TokenFileError;
 use asterism_http::upstream::UpstreamError;
 use asterism_http::{Listener, ListenerError, ServerLimits, WorkerPool};
+use asterism_storage::Disk;
+use asterism_witness::Witness;
 use prometheus_client::registry::Registry;
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
@@ -56,10 +58,11 @@ pub use crate::server::signer::read_verification_key;
 
 /// Binds the listener and serves until `shutdown` is cancelled.
 ///
-/// Connections run on the collector's own threads, and background tasks on the current runtime.
+/// It is a witness of the relays, with a file on `disk`. Connections run on the collector's own threads, and background tasks on the current runtime.
 pub fn start_collector(
     config: CollectorConfig,
     cluster: Arc<dyn Cluster>,
+    disk: Arc<dyn Disk>,
     registry: &mut Registry,
     shutdown: CancellationToken,
 ) -> Result<RunningCollector, CollectorError> {
@@ -117,6 +120,7 @@ pub fn start_collector(
         gateway,
         senders,
         signer_file,
+        witness: Witness::start(disk).map_err(CollectorError::Thread)?,
     });
     let dispatcher = Dispatcher::start(collector, pool.workers.clone(), limits, &shutdown)
         .map_err(CollectorError::Thread)?;
@@ -238,4 +242,5 @@ struct Collector {
     gateway: Option<Gateway>,
     senders: Senders,
     signer_file: Arc<SignerFile>,
+    witness: Witness,
 }

@@ -24,7 +24,7 @@ pub use layout::UploadLayout;
 pub use relay_report::RelayReport;
 pub use relay_sync::{
     BatchQuery, ClusterIdentity, DeliveryResult, DiskVersion, RelayDirective, RelayEpochState,
-    RelayRole, RelaySync, SUCCESSOR_COUNT, SpoolReport,
+    RelayRole, RelaySync, SUCCESSOR_COUNT, SpoolReport, WitnessDirective,
 };
 pub use response::{
     ConfigurationResponse, FEATURES_QUERY, FULL_LIST_QUERY, RelayFeatures, SUMMARY_QUERY,

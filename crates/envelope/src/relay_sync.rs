@@ -2,7 +2,7 @@
 //! envelopes have arrived.
 //!
 //! A relay posts a [`RelaySync`] as JSON to [`RELAY_SYNC_PATH`](crate::RELAY_SYNC_PATH), and gets a
-//! [`RelayDirective`]. The directive names relays, never addresses: a relay resolves each name
+//! [`RelayDirective`]. The directive names relays, never their addresses: a relay resolves each name
 //! among the peers of its own configuration, so a collector cannot direct copies to another host.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,8 +26,7 @@ pub struct RelaySync {
     pub directive_version: u64,
     /// The [`RelayDirective::peers`] that it has stored, which a recovery of the cluster may have lost.
     pub directive_peers: Vec<String>,
-    /// A durable [`DiskVersion::version`], or 0, which the collector saves. After a start it grows only
-    /// from the first directive on, so a restored disk cannot overtake the saved one unchecked.
+    /// A durable [`DiskVersion::version`] from a release without witnesses, and otherwise 0.
     pub checked_disk_version: u64,
     /// Its failure domain, or empty.
     #[serde(default)]
@@ -87,12 +86,13 @@ pub struct SpoolReport {
     pub disk_id: u64,
     /// See [`DiskVersion::version`].
     pub disk_version: u64,
-    /// False from the start of a new or possibly restored disk until each of
-    /// [`RelayDirective::peers`] has answered, and has copied again or delivered every envelope
-    /// whose other copy was on this relay. The relay counts as missing meanwhile.
+    /// False from the start of a new disk ID until each of [`RelayDirective::peers`] has answered, and has
+    /// copied again or delivered every envelope whose other copy was on this relay. The relay counts as
+    /// missing meanwhile. For a release without witnesses, it is false after a boot too.
     pub is_synchronized: bool,
     /// For each peer that is down, an ID of this outage. None changes while `is_synchronized` is
     /// false, so a disk that has the committed ID has every copy that it shared with that peer.
+    /// Only a release without witnesses sends any.
     pub outage_ids: BTreeMap<String, u32>,
     /// The draining epochs whose uploads and copies it refuses for good, and of which it holds no
     /// undelivered envelope, neither its own nor a copy.
@@ -167,8 +167,7 @@ pub struct RelayDirective {
     pub version: u64,
     /// The reported disk, with its highest version that the answering node has seen.
     pub disk: Option<DiskVersion>,
-    /// The highest [`RelaySync::checked_disk_version`] of the reported disk that the answering node
-    /// has seen, also before a restart, or 0.
+    /// Always 0. Releases up to 0.4.0-dev require the field.
     pub checked_disk_version: u64,
     /// A [`RelaySync::checked_disk_version`] of the reported disk from after the last change of
     /// `outage_ids`, or 0. A disk that is not behind it knows which peers were down.
@@ -212,6 +211,23 @@ pub struct RelayDirective {
     /// Those of [`SpoolReport::lost_epochs`] whose incident the cluster's operator has acknowledged.
     #[serde(default)]
     pub acknowledged_losses: BTreeSet<Epoch>,
+    /// `None` from release 0.4.0-dev, whose collectors are no witnesses.
+    #[serde(default)]
+    pub witnesses: Option<WitnessDirective>,
+}
+
+/// The servers to which a relay may report the versions of its disk.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WitnessDirective {
+    /// The answering node.
+    pub node_id: u16,
+    /// All nodes of the cluster, in order of preference.
+    pub node_ids: Vec<u16>,
+    /// The base URLs of the randomness replicas. A report tells a server nothing that the collector does not
+    /// learn, so the collector may choose them.
+    pub replica_urls: Vec<String>,
+    /// The replicas' CA as PEM. `None` if they use plain HTTP or publicly trusted certificates.
+    pub replica_ca_certificate: Option<String>,
 }
 
 /// A relay's membership in the cluster.

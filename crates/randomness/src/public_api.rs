@@ -1,4 +1,4 @@
-//! The routes that clients and collectors use.
+//! The routes that clients, collectors and relays use.
 
 use std::fmt::Display;
 use std::net::SocketAddr;
@@ -15,6 +15,7 @@ use asterism_oprf::{
     reject_invalid_elements,
 };
 use asterism_protocol::Epoch;
+use asterism_witness::{VersionReport, WITNESS_PATH, Witness, WitnessError};
 use bytes::Bytes;
 use reqwest::header::{AUTHORIZATION, HeaderValue, WWW_AUTHENTICATE};
 
@@ -35,6 +36,7 @@ pub(crate) struct PublicApi {
     pub evaluator: Evaluator,
     start_time: Instant,
     metrics: RequestMetrics,
+    witness: Witness,
 }
 
 impl PublicApi {
@@ -43,6 +45,7 @@ impl PublicApi {
         config: &RandomnessConfig,
         secret: WatchedSecret,
         metrics: RequestMetrics,
+        witness: Witness,
     ) -> crate::Result<Self> {
         let limit = &config.rate_limit;
         Ok(Self {
@@ -53,6 +56,7 @@ impl PublicApi {
             replica,
             start_time: Instant::now(),
             metrics,
+            witness,
         })
     }
 
@@ -77,6 +81,9 @@ impl PublicApi {
                 return Ok(build_json_response(&document));
             }
             (_, "/v1/keys") => return Err(Problem::method_not_allowed("GET")),
+            (&Method::POST, WITNESS_PATH) => {
+                return self.serve_relay_version(request, socket_address).await;
+            }
             (_, path) => (path.strip_suffix("-merged")).map_or((path, false), |path| (path, true)),
         };
         let epoch = parse_evaluation_path(path).ok_or_else(Problem::not_found)?;
@@ -104,6 +111,22 @@ impl PublicApi {
         };
         self.metrics.evaluations.inc_by(element_count as u64);
         Ok(build_response(OCTET_STREAM, body))
+    }
+
+    /// A relay may have no token of this service. The secret key in its report protects its entry.
+    async fn serve_relay_version(
+        &self,
+        request: Request,
+        socket_address: SocketAddr,
+    ) -> Result<Response, Problem> {
+        let address = (self.address_resolver).resolve_address(request.headers(), socket_address);
+        let source = Some(self.rate_limiter.hash_address(address));
+        let body = (request.into_body()).read_to_end(VersionReport::MAX_SIZE_BYTES);
+        match self.witness.handle_request(&body.await?, source).await {
+            Ok(verdict) => Ok(build_response(OCTET_STREAM, verdict)),
+            Err(error @ WitnessError::Malformed) => Err(build_bad_request(error)),
+            Err(error) => Err(build_unavailable(error)),
+        }
     }
 
     fn has_forwarding_token(&self, request: &Request) -> bool {

@@ -9,6 +9,8 @@ use std::time::Duration;
 use asterism_http::{DEFAULT_MAX_CONNECTIONS, Listener, ServerLimits, WorkerPool, service_fn};
 use asterism_oprf::ServerKey;
 use asterism_protocol::{Epoch, KeysDocument, Schedule, ScheduleId};
+use asterism_storage::StorageError;
+use asterism_witness::Witness;
 use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::registry::Registry;
 use tokio::task::JoinError;
@@ -98,6 +100,8 @@ impl Server {
             &config,
             peers.get_secret(),
             RequestMetrics::new(metrics),
+            Witness::start(Arc::new(open_disk(data_directory)?))
+                .map_err(|error| StorageError::io(data_directory, error))?,
         )?);
         let api = public_api.clone();
         let listener =

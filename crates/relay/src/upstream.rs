@@ -9,9 +9,12 @@ use asterism_envelope::RelayReport;
 use asterism_http::connection_pool::ConnectionPool;
 use asterism_http::upstream::{HttpVersion, ReloadingClient, UpstreamError, build_url};
 use asterism_protocol::is_confidential_hop;
+use asterism_witness::WITNESS_PATH;
 use bytes::Bytes;
 use reqwest::header::{AUTHORIZATION, HeaderMap};
 use reqwest::{Method, RequestBuilder, Response};
+
+use crate::gateways::POLL_TIMEOUT;
 
 /// The body of a collector's response to a batch is at most a problem document.
 const MAX_BATCH_RESPONSE_BYTES: usize = 64 << 10;
@@ -20,6 +23,8 @@ const MAX_BATCH_RESPONSE_BYTES: usize = 64 << 10;
 pub(crate) struct Upstream {
     client: ReloadingClient,
     batch_connections: ConnectionPool,
+    /// A report must not take the connection whose window a batch has opened, nor share a batch's timeout.
+    report_connections: ConnectionPool,
     token_file: Option<TokenFile>,
 }
 
@@ -34,6 +39,9 @@ impl Upstream {
         Ok(Self {
             client: ReloadingClient::watch(&urls, ca_certificate_path, timeout)?,
             batch_connections: ConnectionPool::new(&urls, ca_certificate_path, timeout)?
+                .with_response_limit(MAX_BATCH_RESPONSE_BYTES)
+                .without_rotation(),
+            report_connections: ConnectionPool::new(&urls, ca_certificate_path, POLL_TIMEOUT)?
                 .with_response_limit(MAX_BATCH_RESPONSE_BYTES)
                 .without_rotation(),
             token_file,
@@ -54,13 +62,21 @@ impl Upstream {
         path: &str,
         batch: Bytes,
     ) -> io::Result<Response> {
-        let authorization = self
-            .token_file
-            .as_ref()
-            .and_then(TokenFile::get_authorization);
-        let headers = HeaderMap::from_iter(authorization.map(|value| (AUTHORIZATION, value)));
+        let headers = self.build_headers();
         let response = (self.batch_connections).post_request(base_url, path, headers, vec![batch]);
         Ok(response.await?.into())
+    }
+
+    /// Posts an encoded version report with the newest token.
+    pub async fn post_report(&self, base_url: &str, report: Bytes) -> io::Result<Response> {
+        let (connections, headers) = (&self.report_connections, self.build_headers());
+        let response = connections.post_request(base_url, WITNESS_PATH, headers, vec![report]);
+        Ok(response.await?.into())
+    }
+
+    fn build_headers(&self) -> HeaderMap {
+        let authorization = (self.token_file.as_ref()).and_then(TokenFile::get_authorization);
+        HeaderMap::from_iter(authorization.map(|value| (AUTHORIZATION, value)))
     }
 
     /// Starts a request with the newest token.

@@ -8,11 +8,12 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use asterism_envelope::{
     BatchQuery, DeliveryResult, EnvelopeKey, EnvelopeSize, EpochConfiguration, RelayDirective,
-    RelayEpochState, RelayRole, Upload,
+    RelayEpochState, RelayRole, Upload, WitnessDirective,
 };
 use asterism_protocol::{EpochSchedule, PublicKeyBytes, Slot};
-use asterism_spool::{Environment, PooledBuffer, Spool, SpoolSettings};
+use asterism_spool::{Environment, PooledBuffer, Spool, SpoolSettings, WitnessId};
 use asterism_storage::OsDisk;
+use asterism_witness::{Verdict, VersionReport};
 use bytes::Bytes;
 use cpu_time::ProcessTime;
 use tokio::task::JoinSet;
@@ -106,6 +107,10 @@ fn start_spool(directory: &std::path::Path, relay_index: usize, max_delay: Durat
         successors: peers.to_vec(),
         peers: peers.into(),
         epochs: [(epoch, RelayEpochState::Open(envelope_key))].into(),
+        witnesses: Some(WitnessDirective {
+            node_ids: vec![0],
+            ..WitnessDirective::default()
+        }),
         ..RelayDirective::default()
     };
     spool.handle_directive(directive, Instant::now().into_std());
@@ -145,5 +150,16 @@ impl Environment for LocalEnvironment {
 
     async fn deliver_envelopes(&self, _query: BatchQuery, _batch: Bytes) -> Option<DeliveryResult> {
         Some(DeliveryResult::Committed)
+    }
+
+    async fn call_witness(
+        &self,
+        _: WitnessId,
+        _: Option<String>,
+        _: VersionReport,
+    ) -> Option<Verdict> {
+        Some(Verdict::Accepted {
+            first_version: None,
+        })
     }
 }

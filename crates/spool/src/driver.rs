@@ -10,6 +10,7 @@ use asterism_envelope::{
 };
 use asterism_protocol::Epoch;
 use asterism_storage::{Disk, StorageError};
+use asterism_witness::{Verdict, VersionReport};
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::runtime::Handle;
@@ -19,7 +20,7 @@ use tokio_util::sync::CancellationToken;
 use crate::data::free_stale_buffers;
 use crate::{
     Action, Event, Now, PeerError, PreparedUpload, Refusal, SpoolSettings, SpoolState, SpoolStatus,
-    UploadFailure,
+    UploadFailure, WitnessId,
 };
 
 /// Several times the life of a journal, within which a steady load reuses each of its buffers.
@@ -34,6 +35,14 @@ pub trait Environment: Send + Sync + 'static {
 
     /// Posts a `batch` of length-prefixed envelopes to a collector.
     async fn deliver_envelopes(&self, query: BatchQuery, batch: Bytes) -> Option<DeliveryResult>;
+
+    /// Executes an [`Action::CallWitness`].
+    async fn call_witness(
+        &self,
+        witness: WitnessId,
+        ca_certificate: Option<String>,
+        report: VersionReport,
+    ) -> Option<Verdict>;
 }
 
 /// A running spool.
@@ -92,7 +101,7 @@ impl Spool {
         Ok(Self(driver))
     }
 
-    /// Returns once the envelopes of `upload` are durable here and on a peer. See
+    /// Returns once the envelopes of `upload` are durable here and on a peer, and their loss would show. See
     /// [`PreparedUpload::new`] for `source`.
     pub async fn store_upload(
         &self,
@@ -261,6 +270,16 @@ impl Driver {
             Action::Deliver { id, query, batch } => drop(self.runtime.spawn(async move {
                 let result = driver.environment.deliver_envelopes(query, batch).await;
                 driver.handle_event(Event::DeliveryResponse { id, result });
+            })),
+            Action::CallWitness {
+                id,
+                witness,
+                ca_certificate,
+                report,
+            } => drop(self.runtime.spawn(async move {
+                let call = (driver.environment).call_witness(witness, ca_certificate, report);
+                let verdict = call.await;
+                driver.handle_event(Event::WitnessResponse { id, verdict });
             })),
             Action::RunJob(job) => drop(self.runtime.spawn_blocking(move || {
                 driver.handle_event(Event::JobCompleted(job.execute(&*driver.disk)));

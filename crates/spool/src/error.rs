@@ -45,6 +45,11 @@ pub enum Refusal {
     /// No successor takes a copy.
     #[error("no peer relay can store a second copy")]
     NoPeer,
+    /// The loss of an upload would not show.
+    #[error(
+        "neither a majority of the collectors nor one of the randomness replicas stores the relay's disk versions"
+    )]
+    NoWitness,
     /// A local write has failed or hangs.
     #[error("the relay's disk is failing: {0}")]
     Disk(io::ErrorKind),
@@ -71,6 +76,7 @@ impl Refusal {
             Self::NoClusterState | Self::NotMember => "membership",
             Self::Full => "full",
             Self::NoPeer => "no_peer",
+            Self::NoWitness => "no_witness",
             Self::Disk(_) => "disk",
             Self::SlowDisk => "slow_disk",
             Self::Overloaded => "queue",

@@ -4,7 +4,9 @@ use asterism_envelope::{
     BatchQuery, DeliveryResult, EpochConfiguration, Receipt, RelayDirective, RetryQuery, Upload,
 };
 use asterism_protocol::append_to_batch;
+use asterism_witness::{Verdict, VersionReport};
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use crate::data::Pool;
 use crate::message::Ballot;
@@ -52,6 +54,9 @@ pub enum Event {
         id: u64,
         result: Option<DeliveryResult>,
     },
+    /// An [`Action::CallWitness`] has ended, with `None` after any error. A call without this event
+    /// times out.
+    WitnessResponse { id: u64, verdict: Option<Verdict> },
     /// An [`Action::RunJob`] has ended.
     JobCompleted(JobOutput),
 }
@@ -81,8 +86,25 @@ pub enum Action {
         query: BatchQuery,
         batch: Bytes,
     },
+    /// Posts `report` to `witness`. A replica's certificate is from `ca_certificate`, or else from the
+    /// system's roots.
+    CallWitness {
+        id: u64,
+        witness: WitnessId,
+        ca_certificate: Option<String>,
+        report: VersionReport,
+    },
     /// Executes a job where it may block.
     RunJob(Job),
+}
+
+/// A server that stores the versions of the relay's disk.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum WitnessId {
+    /// The collector that has sent a directive with this [`asterism_envelope::WitnessDirective::node_id`].
+    Node(u16),
+    /// The randomness replica with this base URL.
+    Replica(String),
 }
 
 /// An upload in the spool's own framing, which allows any count and any sizes of envelopes.

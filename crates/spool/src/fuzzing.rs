@@ -2,20 +2,24 @@
 
 use asterism_protocol::Epoch;
 use asterism_storage::{Disk, MemoryDisk};
+use asterism_witness::{Verdict, VersionReport, VersionTable};
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::data::directory::{create_file, load_files};
 use crate::data::segment::{SegmentReader, SkipPolicy, read_segment};
+use crate::data::version::SavedVersion;
 use crate::data::{FileDecoder, FileId, Layout};
 use crate::message::{
     CommitNotice, FingerprintStatus, LookupExtension, PollResponse, RecoveredCommits, Request,
-    UploadStatus, decode_message, encode_message,
+    UploadStatus, decode_message, decode_poll_response, encode_message,
 };
 
 /// Loads and reads `input` as a spool file. It corrects the header's checksum first.
 pub fn check_file(input: &[u8]) {
+    let header = [input.len() as u32, crc32fast::hash(input)].map(u32::to_le_bytes);
+    SavedVersion::decode(&[header.as_flattened(), input].concat());
     let mut pages = input.to_vec();
     correct_checksum(&mut pages);
     pages.resize(
@@ -67,6 +71,14 @@ pub fn check_message(input: &[u8]) {
     check_type::<LookupExtension>(input);
     check_type::<Vec<UploadStatus>>(input);
     check_type::<Vec<CommitNotice>>(input);
+    decode_poll_response(&Bytes::copy_from_slice(input));
+    if let Some(report) = VersionReport::decode(input) {
+        assert!(report.encode().len() <= input.len());
+        let mut table = VersionTable::default();
+        // A report that a witness has stored never conflicts with itself.
+        let verdicts = [(); 2].map(|()| table.apply_report(&report, None, 0));
+        assert_ne!(verdicts[1], Ok(Verdict::Conflict));
+    }
 }
 
 fn correct_checksum(file: &mut [u8]) -> Option<()> {

@@ -14,6 +14,9 @@
 //! Delivery is at least once, and the cluster drops duplicates, so the relays need no consensus.
 //! Ownership of a file only avoids duplicates.
 //!
+//! A receipt also waits until *witnesses* outside the relays have a version of both disks from after the
+//! write. So if both lose it, each reports a new disk, and the cluster marks the epoch.
+//!
 //! [`SpoolState`] makes every decision, without I/O and from a seed. [`Spool`] drives it with a real
 //! disk, network and clock.
 
@@ -36,7 +39,7 @@ mod window;
 pub use crate::data::{Job, JobOutput, JournalObserver, PooledBuffer};
 pub use crate::driver::{Environment, Spool};
 pub use crate::error::{PeerError, Refusal, UploadFailure};
-pub use crate::event::{Action, Event, Now, PreparedUpload};
+pub use crate::event::{Action, Event, Now, PreparedUpload, WitnessId};
 pub use crate::message::MAX_PEER_REQUEST_BYTES;
 pub use crate::settings::SpoolSettings;
 pub use crate::state::{SpoolState, SpoolStatus};

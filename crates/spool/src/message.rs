@@ -48,7 +48,7 @@ pub(crate) enum Operation {
         offset: usize,
         size_bytes: usize,
     },
-    /// For the successor without a copy of the commit.
+    /// Releases up to 0.4.0-dev send it to the successor without a copy of a commit. It has no effect.
     RecordCommit(CommitNotice),
     /// Like [`Self::WriteSegment`] for a new segment, with only its header as the file bytes. The peer
     /// builds the rest from its own files, or answers [`NEEDS_PAGES`].
@@ -68,6 +68,8 @@ pub(crate) enum Operation {
     },
     /// Asks for [`RecoveredCommits`], and ends the appends of the sender's earlier processes.
     RecoverCommits { process_id: u64 },
+    /// Is answered once the witnesses have a version of the peer's disk that has this part of a journal.
+    AwaitWitnesses(FilePrefix),
 }
 
 /// Orders the lookups of an upload. A first attempt has 0.
@@ -186,8 +188,8 @@ pub(crate) struct CommitNotice {
     pub disks: [DiskVersion; 2],
 }
 
-/// A message with a list of [`CommitNotice`] follows it, then a [`PollExtension`], and then its
-/// [`PollExtension::cluster_id`] and [`PollExtension::fingerprints`].
+/// A message with a list of [`CommitNotice`] follows it, which is empty since release 0.4.0. Then come a
+/// [`PollExtension`], and each of its skipped fields.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PollResponse {
     pub status: PeerStatus,
@@ -213,6 +215,20 @@ pub(crate) struct PollExtension {
     /// `None` from release 0.4.0-dev.
     #[serde(skip)]
     pub fingerprints: Option<FingerprintStatus>,
+    /// Release 0.4.0-dev ignores it and does not send it.
+    #[serde(skip)]
+    pub witness_status: Option<WitnessStatus>,
+}
+
+/// How far another relay can rely on a relay's disk.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct WitnessStatus {
+    /// Whether its start cannot have hidden a loss.
+    pub is_verified: bool,
+    /// Whether its peers have restored their copies since it last lost data.
+    pub is_synchronized: bool,
+    /// The age of the last version that its witnesses have. `None` while they take none.
+    pub lag_ms: Option<u32>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -263,34 +279,31 @@ pub(crate) fn decode_message<T: DeserializeOwned>(bytes: &Bytes) -> Result<(T, B
     Ok((content, bytes.slice_ref(payload)))
 }
 
-pub(crate) fn encode_poll_response(
-    response: &PollResponse,
-    notices: &[CommitNotice],
-    extension: &PollExtension,
-) -> Bytes {
+pub(crate) fn encode_poll_response(response: &PollResponse, extension: &PollExtension) -> Bytes {
     let messages = [
         encode_message(response),
-        encode_message(&notices),
+        encode_message(&Vec::<CommitNotice>::new()),
         encode_message(extension),
         encode_message(&extension.cluster_id),
         encode_message(&extension.fingerprints),
+        encode_message(&extension.witness_status),
     ];
     messages.concat().into()
 }
 
-pub(crate) fn decode_poll_response(
-    bytes: &Bytes,
-) -> Option<(PollResponse, Vec<CommitNotice>, Option<PollExtension>)> {
+pub(crate) fn decode_poll_response(bytes: &Bytes) -> Option<(PollResponse, Option<PollExtension>)> {
     let (response, rest) = decode_message(bytes).ok()?;
-    let (notices, rest) = decode_message(&rest).ok()?;
+    let (_, rest) = decode_message::<Vec<CommitNotice>>(&rest).ok()?;
     let extension = decode_message(&rest).ok().map(|(extension, rest)| {
         let (cluster_id, rest) = decode_message(&rest).unwrap_or_default();
-        let (fingerprints, _) = decode_message(&rest).unwrap_or_default();
+        let (fingerprints, rest) = decode_message(&rest).unwrap_or_default();
+        let (witness_status, _) = decode_message(&rest).unwrap_or_default();
         PollExtension {
             cluster_id,
             fingerprints,
+            witness_status,
             ..extension
         }
     });
-    Some((response, notices, extension))
+    Some((response, extension))
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use asterism_collector::start_collector;
 use asterism_query::OperatorServer;
+use asterism_storage::OsDisk;
 use asterism_transport::TransportOptions;
 use prometheus_client::registry::Registry;
 use tokio_util::sync::CancellationToken;
@@ -48,8 +49,17 @@ pub async fn run_node(
     }));
     let watch = watch_node_certificate(node.cluster(), identity.certificate_path);
     tokio::spawn(shutdown.clone().run_until_cancelled_owned(watch));
+    let disk = Arc::new(OsDisk::new(&config.data_directory).context("cannot open data_directory")?);
     let collector = (config.collector)
-        .map(|config| start_collector(config, node.cluster(), &mut registry, shutdown.clone()))
+        .map(|config| {
+            start_collector(
+                config,
+                node.cluster(),
+                disk,
+                &mut registry,
+                shutdown.clone(),
+            )
+        })
         .transpose()
         .context("cannot start [collector]")?;
     let operator = match config.operator {

@@ -89,14 +89,7 @@ async fn close_waits_for_relays_that_are_all_down_but_not_for_one() {
     let release = ClientRelease::build(&cluster).await;
     let epoch = cluster.wait_for_new_epoch().await;
     release.report_once("a/b/c", 50).await;
-    // A relay that starts waits for each neighbor that may have outlived it.
-    cluster.kill_processes(&RELAY_NAMES[2..]).await;
-    for index in [0, 1] {
-        let pointer = format!("/relays/{index}/spool/outage_ids/relay-3");
-        let is_noticed = async || !cluster.get_field("/v1/status", &pointer).await.is_null();
-        wait_until_equal(&pointer, is_noticed, true).await;
-    }
-    cluster.kill_processes(&RELAY_NAMES[..2]).await;
+    cluster.kill_processes(&RELAY_NAMES).await;
     wait_for_time(release.config.schedule.close_ms(Epoch::new(epoch)) + 2000).await;
     cluster.start_process("relay-1");
     cluster.start_process("relay-2");

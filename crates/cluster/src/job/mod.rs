@@ -5,13 +5,12 @@ mod deletion;
 mod files;
 mod worker;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use asterism_envelope::DiskVersion;
 use asterism_shard::{ResultFile, ShardQuery, ShardResponse};
 use asterism_storage::{Disk, FileSet, Result, StorageError};
 pub(crate) use backlog::{BacklogFiles, BacklogOutcome, BacklogTask};
@@ -34,7 +33,6 @@ use crate::message::Caller;
 use crate::metadata::ResultId;
 use crate::metadata_copy::CopyWrite;
 use crate::node_state::NodeState;
-use crate::relay_versions::RelayVersions;
 use crate::spare_inodes;
 
 const QUERY_QUEUE_COUNT: u16 = 8;
@@ -62,8 +60,6 @@ pub enum JobQueue {
     Replica(RaftGroupId),
     /// Saves the node state.
     State,
-    /// Saves the versions of the relays' disks.
-    RelayVersions,
     /// Measures the free space.
     DiskSpace,
     /// Resizes the reserve file and the spare inodes.
@@ -83,7 +79,6 @@ pub enum JobQueue {
 pub(crate) enum Task {
     WriteLog(LogId, DiskId, Box<LogWrite>),
     SaveState(Box<NodeState>, Option<CopyWrite>),
-    SaveRelayVersions(VecDeque<DiskVersion>),
     Backlog(BacklogTask),
     MeasureSpace,
     ResizeReserve {
@@ -126,7 +121,6 @@ pub(crate) enum Task {
 pub(crate) enum Outcome {
     LogWritten(LogId, DiskId, Box<LogWrite>, Result<()>),
     StateSaved(Result<Box<NodeState>>),
-    RelayVersionsSaved(Result<()>),
     Backlog(BacklogOutcome),
     SpaceMeasured {
         available_bytes: Option<u64>,
@@ -175,7 +169,6 @@ impl Job {
         let queue = match &task {
             Task::WriteLog(log, ..) => JobQueue::Log(*log),
             Task::SaveState(..) => JobQueue::State,
-            Task::SaveRelayVersions(_) => JobQueue::RelayVersions,
             Task::Backlog(_) => JobQueue::Backlog,
             Task::MeasureSpace => JobQueue::DiskSpace,
             // On the replica's queue, no checkpoint can remove a file of a snapshot before it is pinned.
@@ -227,9 +220,6 @@ fn execute_task(task: Task, shared_disk: &Arc<dyn Disk>) -> Outcome {
                 .and_then(|()| state.write_file(disk))
                 .map(|()| state),
         ),
-        Task::SaveRelayVersions(disks) => {
-            Outcome::RelayVersionsSaved(RelayVersions::write_file(disk, &disks))
-        }
         Task::Backlog(task) => Outcome::Backlog(task.execute_task(disk)),
         Task::MeasureSpace => Outcome::SpaceMeasured {
             available_bytes: disk.get_available_bytes().ok(),

@@ -37,7 +37,6 @@ impl Node {
                 }
             },
             Outcome::Backlog(outcome) => self.log_writer.handle_backlog_outcome(context, outcome),
-            Outcome::RelayVersionsSaved(result) => self.relay_versions.finish_save(result),
             Outcome::SpaceMeasured {
                 available_bytes,
                 free_inode_count,

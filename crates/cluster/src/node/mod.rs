@@ -27,7 +27,6 @@ use crate::metadata_sync::MetadataSync;
 use crate::peers::{EchoFilter, PeerTable};
 use crate::rebuild::Replayer;
 use crate::recovery::Scope;
-use crate::relay_versions::RelayVersions;
 use crate::replica::{Replica, ReplicaSet};
 use crate::report_log::LogWriter;
 use crate::requests::{self, RecoveryCoordinator};
@@ -68,7 +67,6 @@ pub struct Node {
     facts: FactLogger,
     health: HealthTracker,
     health_monitor: HealthMonitor,
-    relay_versions: RelayVersions,
     /// True if an event has come since the components were polled.
     needs_poll: bool,
 }
@@ -176,7 +174,6 @@ impl Node {
             facts: FactLogger::default(),
             health: HealthTracker::default(),
             health_monitor: HealthMonitor::default(),
-            relay_versions: RelayVersions::read_file(&disk),
             needs_poll: false,
             context,
             peers,
@@ -243,15 +240,9 @@ impl Node {
                     .report_verification_keys(&keys, now.monotonic_ms);
             }
             Event::SyncRelay(sync, reply) => {
-                let mut directive = self.create_inspector().create_relay_directive(&sync);
-                if let Some(directive) = &mut directive {
-                    directive.checked_disk_version =
-                        self.relay_versions.get_version(sync.spool.disk_id);
-                }
-                reply(directive);
+                reply(self.create_inspector().create_relay_directive(&sync));
                 let metadata = self.sync.metadata();
                 if metadata.is_none_or(|metadata| !metadata.is_foreign_relay(&sync)) {
-                    self.relay_versions.record_sync(&sync);
                     self.health.report_relay_sync(*sync, now.monotonic_ms);
                 }
             }
@@ -434,7 +425,6 @@ impl Node {
 
     fn tick_files(&mut self) {
         let (context, is_ready) = (&mut self.context, self.sync.is_ready());
-        self.relay_versions.handle_tick(context);
         self.uploader.handle_tick(context, &self.replicas);
         self.read_prober.handle_tick(context, &self.state);
         for (group, size_bytes) in self.downloader.take_redundant_offers() {

@@ -93,8 +93,10 @@ impl Inspector<'_> {
 
     pub fn create_relay_directive(&self, sync: &RelaySync) -> Option<RelayDirective> {
         let metadata = self.sync.metadata()?;
-        (self.sync.is_ready() && metadata.supports_v4())
-            .then(|| metadata.create_relay_directive(sync, self.health.relays(), self.now_ms()))
+        (self.sync.is_ready() && metadata.supports_v4()).then(|| RelayDirective {
+            witnesses: Some(metadata.create_witness_directive(self.context.node_id)),
+            ..metadata.create_relay_directive(sync, self.health.relays(), self.now_ms())
+        })
     }
 
     pub fn read_time(&self) -> TimeReading {

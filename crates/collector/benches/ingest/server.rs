@@ -44,6 +44,7 @@ pub async fn run_server(options: &Options) -> Result<()> {
         let collector = start_collector(
             config,
             cluster,
+            std::sync::Arc::new(asterism_storage::MemoryDisk::new(0)),
             &mut Default::default(),
             CancellationToken::new(),
         )?;

@@ -6,12 +6,15 @@
 use std::time::Duration;
 
 use asterism_cluster_api::{BATCH_REVISION_TIMEOUT, Cause, CauseCode, Refusal};
-use asterism_envelope::{BatchQuery, DeliveryResult, RelaySync, TIME_HEADER, VERDICT_HEADER};
+use asterism_envelope::{
+    BatchQuery, DeliveryResult, RelaySync, TIME_HEADER, VERDICT_HEADER, WitnessDirective,
+};
 use asterism_http::{
     OCTET_STREAM, Problem, Request, Response, StatusCode, build_empty_response, build_response,
     read_body,
 };
 use asterism_protocol::{Epoch, MAX_BATCH_SIZE_BYTES, ReportStatus, Slot, parse_batch};
+use asterism_witness::{VersionReport, WitnessError};
 use bytes::Bytes;
 use hyper::body::Body;
 use hyper::header::HeaderValue;
@@ -71,11 +74,47 @@ impl Collector {
             }
         };
         let directive = self.context.cluster.sync_relay(sync).await;
-        let body = serde_json::to_vec(&directive.ok_or(Rejection::NoDirective)?);
+        let mut directive = directive.ok_or(Rejection::NoDirective)?;
+        if let Some(witnesses) = &mut directive.witnesses {
+            self.add_replicas(witnesses).await;
+        }
+        let body = serde_json::to_vec(&directive);
         Ok(build_response(
             "application/json",
             body.expect("a directive has a JSON form"),
         ))
+    }
+
+    /// Lets a relay find the randomness replicas, which are its witnesses while the cluster is down.
+    async fn add_replicas(&self, witnesses: &mut WitnessDirective) {
+        let config = &self.context.config;
+        witnesses.replica_urls.clone_from(&config.randomness_urls);
+        if let Some(path) = config.randomness_ca_certificate_path.clone() {
+            let read_file = move || asterism_credentials::read_text_file(&path).ok();
+            let text = self.context.runtime.spawn_blocking(read_file).await;
+            witnesses.replica_ca_certificate =
+                (text.ok().flatten()).map(|text| select_certificates(&text));
+        }
+    }
+
+    /// It needs neither the node nor the admission of reports, so that relays confirm uploads under overload.
+    pub async fn serve_relay_version(
+        &self,
+        body: impl Body<Data = Bytes>,
+        sender: Sender,
+    ) -> Result<Response, Rejection> {
+        check_relay(sender)?;
+        let body = read_body(body, VersionReport::MAX_SIZE_BYTES).await?;
+        Ok(match self.witness.handle_request(&body, None).await {
+            Ok(verdict) => build_response(OCTET_STREAM, verdict),
+            Err(error) => {
+                let status = match error {
+                    WitnessError::Malformed => StatusCode::BAD_REQUEST,
+                    _ => StatusCode::SERVICE_UNAVAILABLE,
+                };
+                self.reject_request("relay_sync", &Problem::new(status, error.to_string()))
+            }
+        })
     }
 
     pub async fn serve_configuration(
@@ -279,6 +318,15 @@ impl Collector {
         metrics.count_rejected_reports("envelope", opened.invalid_count);
         Ok(body.replace_bytes(opened.reports.into()))
     }
+}
+
+/// Leaves out anything else that the operator keeps in a PEM file, such as a private key.
+fn select_certificates(text: &str) -> String {
+    const LAST_LINE: &str = "-----END CERTIFICATE-----";
+    let blocks = text.match_indices("-----BEGIN CERTIFICATE-----");
+    (blocks.filter_map(|(index, _)| text[index..].split_once(LAST_LINE)))
+        .map(|(block, _)| format!("{block}{LAST_LINE}\n"))
+        .collect()
 }
 
 fn parse_relay_sync(body: &[u8]) -> Result<RelaySync, String> {

@@ -12,6 +12,7 @@ use asterism_http::{
 use asterism_protocol::{
     MAX_BATCH_SIZE_BYTES, MAX_REPORT_SIZE_BYTES, ReportStatus, encode_statuses,
 };
+use asterism_witness::WITNESS_PATH;
 use bytes::Bytes;
 use futures::FutureExt;
 use hyper::body::Body;
@@ -68,6 +69,7 @@ enum Target<'a> {
     GatewayWrongMediaType,
     SignedConfiguration(ConfigurationRequest),
     RelaySync,
+    RelayVersion,
     Envelopes(Option<BatchQuery>),
 }
 
@@ -86,6 +88,7 @@ impl Collector {
                         Box::pin(gateway.serve_request(self, body, sender)).await
                     }
                     Target::RelaySync => Box::pin(self.serve_relay_sync(body, sender)).await,
+                    Target::RelayVersion => Box::pin(self.serve_relay_version(body, sender)).await,
                     Target::SignedConfiguration(request) => {
                         Box::pin(self.serve_configuration(request, sender)).await
                     }
@@ -245,6 +248,7 @@ impl Collector {
                 return Target::SignedConfiguration(ConfigurationRequest::parse(request));
             }
             (&Method::POST, RELAY_SYNC_PATH) => return Target::RelaySync,
+            (&Method::POST, WITNESS_PATH) => return Target::RelayVersion,
             (&Method::POST, ENVELOPES_PATH) => {
                 return Target::Envelopes(request.uri().query().and_then(BatchQuery::parse));
             }

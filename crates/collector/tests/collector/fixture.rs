@@ -12,6 +12,7 @@ use asterism_protocol::{
     append_to_batch, decode_statuses, seal_report,
 };
 use asterism_shard::{LocalShards, ShardId, ShardQuery, ShardResponse};
+use asterism_storage::MemoryDisk;
 use bytes::Bytes;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use prometheus_client::registry::Registry;
@@ -42,6 +43,7 @@ pub struct Fixture {
     pub shutdown: CancellationToken,
     pub client: reqwest::Client,
     config: CollectorConfig,
+    disk: Arc<MemoryDisk>,
     registry: Registry,
     _token_files: [NamedTempFile; 2],
 }
@@ -66,9 +68,11 @@ impl Fixture {
             METRICS[..2].to_vec(),
         );
         let (mut registry, shutdown) = (Registry::default(), CancellationToken::new());
+        let disk = Arc::new(MemoryDisk::new(0));
         let collector = start_collector(
             config.clone(),
             cluster.clone(),
+            disk.clone(),
             &mut registry,
             shutdown.clone(),
         )
@@ -79,6 +83,7 @@ impl Fixture {
             shutdown,
             client: Self::create_client(),
             config,
+            disk,
             registry,
             _token_files: token_files,
         }
@@ -89,8 +94,14 @@ impl Fixture {
         std::mem::take(&mut self.shutdown).cancel();
         self.registry = Registry::default();
         let (config, shutdown) = (self.config.clone(), self.shutdown.clone());
-        self.collector =
-            start_collector(config, self.cluster.clone(), &mut self.registry, shutdown).unwrap();
+        self.collector = start_collector(
+            config,
+            self.cluster.clone(),
+            self.disk.clone(),
+            &mut self.registry,
+            shutdown,
+        )
+        .unwrap();
     }
 
     pub fn create_client() -> reqwest::Client {

@@ -112,8 +112,15 @@ async fn invalid_settings_are_refused_by_name() {
         let config =
             toml::from_str(&format!("listener.address = '127.0.0.1:0'\n{setting}")).unwrap();
         let cluster = MockCluster::new(ScriptedShards::default(), 1, Vec::new());
-        let error = start_collector(config, cluster, &mut Default::default(), Default::default())
-            .unwrap_err();
+        let disk = std::sync::Arc::new(asterism_storage::MemoryDisk::new(0));
+        let error = start_collector(
+            config,
+            cluster,
+            disk,
+            &mut Default::default(),
+            Default::default(),
+        )
+        .unwrap_err();
         assert!(error.to_string().contains(expected_message), "{error}");
     }
 }

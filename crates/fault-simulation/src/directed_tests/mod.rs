@@ -28,6 +28,7 @@ mod receipts;
 mod recovery;
 mod recovery_keys;
 mod relay_rollbacks;
+mod relay_witnesses;
 mod relay_zones;
 mod report_log;
 mod restarts;

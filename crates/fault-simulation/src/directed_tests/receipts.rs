@@ -1,6 +1,6 @@
 //! Scripted faults between a relay's receipt and the close of its epoch.
 
-use asterism_cluster::{Event, JobQueue};
+use asterism_cluster::Event;
 use asterism_cluster_api::{AdminCommand, CauseCode, Deletion, EpochState, NodeId, Refusal};
 use asterism_envelope::RelaySync;
 use asterism_protocol::{Epoch, Metric};
@@ -84,7 +84,7 @@ impl Simulation {
             .count()
     }
 
-    fn stop_nodes(&mut self, duration_ms: u64) {
+    pub(super) fn stop_nodes(&mut self, duration_ms: u64) {
         for id in Vec::from_iter(self.hosts.keys().copied()) {
             self.inject_crash(id, duration_ms);
         }
@@ -381,25 +381,19 @@ fn further_start_is_no_witness_of_a_snapshot() {
 /// Takes the snapshot after all relays have stopped `interval_ms` apart. The third stays down until
 /// the rollback, at which the first loses its disk.
 fn restore_snapshot_of_stopped_fleet(interval_ms: u64, is_boot: bool) -> Simulation {
-    restore_snapshot_with_job_delay(interval_ms, is_boot, |_| 0)
+    restore_snapshot_with_save_failure(interval_ms, is_boot, 0)
 }
 
-/// Keeps the nodes' `relay-versions` older than the snapshot.
-fn get_blocked_save_delay_ms(queue: JobQueue) -> u64 {
-    MINUTE_MS * u64::from(queue == JobQueue::RelayVersions)
-}
-
-fn restore_snapshot_with_job_delay(
+/// A `failure_ms` of a minute keeps the nodes' `relay-versions` older than the snapshot.
+fn restore_snapshot_with_save_failure(
     interval_ms: u64,
     is_boot: bool,
-    get_job_delay_ms: fn(JobQueue) -> u64,
+    failure_ms: u64,
 ) -> Simulation {
     let data_loss = Some(DataLoss::RelayDisks);
     let mut simulation = start_fleet(60, 10, RelayScenario { data_loss, ..FLEET });
     simulation.run_for(3000);
-    for host in simulation.hosts.values_mut() {
-        host.get_job_delay_ms = get_job_delay_ms;
-    }
+    simulation.relays.witnesses.node_failure_until_ms = simulation.now_ms + failure_ms;
     for index in [2, 0, 1] {
         simulation.run_for(interval_ms);
         simulation.get_relay_host(RELAYS[index]).process = None;
@@ -425,7 +419,7 @@ fn relay_that_was_down_since_a_snapshot_is_no_witness() {
 #[test]
 fn outdated_saved_version_hides_no_outage_since_a_snapshot() {
     for is_boot in [true, false] {
-        let simulation = restore_snapshot_with_job_delay(0, is_boot, get_blocked_save_delay_ms);
+        let simulation = restore_snapshot_with_save_failure(0, is_boot, MINUTE_MS);
         assert_eq!(simulation.finish_relay_run(), [EPOCH]);
     }
 }
@@ -433,7 +427,7 @@ fn outdated_saved_version_hides_no_outage_since_a_snapshot() {
 #[test]
 fn outdated_collector_and_a_lost_directive_hide_no_snapshot() {
     for is_boot in [true, false] {
-        let mut simulation = restore_snapshot_with_job_delay(0, is_boot, get_blocked_save_delay_ms);
+        let mut simulation = restore_snapshot_with_save_failure(0, is_boot, MINUTE_MS);
         simulation.block_relay_links(RELAYS[1], 12_000, |other| {
             [0.0, f64::from(matches!(other, Address::Node(_)))]
         });
@@ -447,9 +441,7 @@ fn outdated_collector_hides_no_return_of_a_neighbor_since_a_snapshot() {
         let data_loss = Some(DataLoss::RelayDisks);
         let mut simulation = start_fleet(60, 10, RelayScenario { data_loss, ..FLEET });
         simulation.run_for(3000);
-        for host in simulation.hosts.values_mut() {
-            host.get_job_delay_ms = get_blocked_save_delay_ms;
-        }
+        simulation.relays.witnesses.node_failure_until_ms = simulation.now_ms + MINUTE_MS;
         for index in [0, 2] {
             simulation.get_relay_host(RELAYS[index]).process = None;
         }
@@ -666,10 +658,8 @@ fn outdated_outage_in_the_metadata_marks_nothing_beside_an_empty_disk() {
     }
 }
 
-/// See `journal/relay-rollback-without-a-boot.md`.
 #[test]
-#[should_panic(expected = "a complete epoch is marked")]
-fn known_issue_restart_without_a_witness_beside_an_empty_disk_marks_the_epoch() {
+fn restart_of_all_collectors_and_a_relay_beside_an_empty_disk_marks_nothing() {
     let relays = RelayScenario {
         relay_count: 2,
         data_loss: Some(DataLoss::RelayDisks),
@@ -678,8 +668,6 @@ fn known_issue_restart_without_a_witness_beside_an_empty_disk_marks_the_epoch() 
     let mut simulation = start_fleet(50, 10, relays);
     assert_eq!(simulation.run_sessions(30, 50), 30);
     simulation.stop_nodes(1000);
-    // The disk is intact. This only permits its new ID.
-    simulation.get_relay_host(RELAYS[1]).has_lost_data = true;
     simulation.kill_relay(RELAYS[1], 2000);
     simulation.erase_relay_disk(RELAYS[0], 2000);
     simulation.wait_for_first_close();
@@ -688,10 +676,8 @@ fn known_issue_restart_without_a_witness_beside_an_empty_disk_marks_the_epoch() 
     assert!(!is_marked, "a complete epoch is marked");
 }
 
-/// See `journal/moving-all-relays.md`.
 #[test]
-#[should_panic(expected = "a complete epoch is marked")]
-fn known_issue_move_of_two_neighboring_relays_at_once_marks_the_epoch() {
+fn move_of_two_neighboring_relays_at_once_marks_nothing() {
     assert!(!move_relay_directories(2), "a complete epoch is marked");
 }
 
@@ -701,7 +687,7 @@ fn move_of_one_relay_marks_nothing() {
 }
 
 impl Simulation {
-    /// Lets the first two relays confirm uploads that no other server hears of, and stops them.
+    /// Lets the first two relays confirm uploads that only the randomness replicas witness, and stops them.
     /// Returns copies of their disks from before.
     fn confirm_unseen_uploads(&mut self) -> [MemoryDisk; 2] {
         let ids = [RELAYS[0], RELAYS[1]];
@@ -721,7 +707,7 @@ impl Simulation {
     }
 }
 
-/// The other servers and the new directories are the same as in a move.
+/// The nodes, the third relay and the new directories are the same as in a move.
 #[test]
 fn copies_from_before_unseen_uploads_mark_the_epoch() {
     let mut simulation = start_loaded_fleet(Some(DataLoss::RelayDisks));
@@ -735,7 +721,7 @@ fn copies_from_before_unseen_uploads_mark_the_epoch() {
     assert!(simulation.count_waiting_reports() > 0 && simulation.is_incomplete(EPOCH));
 }
 
-/// The other servers and the remaining disk are the same as in a boot.
+/// The nodes, the third relay and the remaining disk are the same as in a boot.
 #[test]
 fn snapshot_from_before_unseen_uploads_marks_the_epoch_at_a_forced_removal() {
     let mut simulation = start_loaded_fleet(Some(DataLoss::RelayDisks));
@@ -753,9 +739,7 @@ fn move_relay_directories(relay_count: usize) -> bool {
     let mut simulation = start_loaded_fleet(Some(DataLoss::RelayDisks));
     for &id in &RELAYS[..relay_count] {
         simulation.kill_relay(id, 2000);
-        let host = simulation.get_relay_host(id);
-        host.disk.renew_inodes();
-        host.has_lost_data = true;
+        simulation.get_relay_host(id).disk.renew_inodes();
     }
     simulation.wait_for_first_close();
     assert_eq!(simulation.count_waiting_reports(), 0);
@@ -763,8 +747,7 @@ fn move_relay_directories(relay_count: usize) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "a complete epoch is marked")]
-fn known_issue_boot_beside_a_relay_that_is_removed_by_force_marks_the_epoch() {
+fn boot_beside_a_relay_that_is_removed_by_force_marks_nothing() {
     let mut simulation = start_loaded_fleet(None);
     simulation.cut_relay_power(RELAYS[1], 100);
     simulation.replace_relay(RELAYS[0], true);

@@ -25,11 +25,9 @@ fn roll_back_relays(restored_count: u8, age_ms: u64) -> Vec<Epoch> {
     simulation.finish_relay_run()
 }
 
-/// See `journal/relay-limits.md`.
 #[test]
-#[should_panic(expected = "P1: epoch 0 is not marked incomplete, but lacks report")]
-fn known_issue_rollback_of_all_three_relays_between_two_saves_is_not_marked() {
-    roll_back_relays(3, 400);
+fn rollback_of_all_three_relays_by_under_a_second_is_marked() {
+    assert_eq!(roll_back_relays(3, 400), [EPOCH]);
 }
 
 #[test]
@@ -39,7 +37,7 @@ fn rollback_of_two_holders_is_marked_if_a_third_relay_or_a_collector_has_seen_mo
     });
 }
 
-/// Relays 10 and 20 lose contact with all other servers, and confirm uploads. Relay 10 then starts without
+/// Relays 10 and 20 lose contact with the nodes and the third relay, and confirm uploads. Relay 10 then starts without
 /// a boot, on a snapshot from `snapshot_ms` after that loss. Relay 20 stays down past the grace period.
 fn roll_back_beside_stopped_neighbor(relay_count: u8, snapshot_ms: u64) -> Simulation {
     let relays = RelayScenario {
@@ -51,7 +49,8 @@ fn roll_back_beside_stopped_neighbor(relay_count: u8, snapshot_ms: u64) -> Simul
     simulation.run_for(3000);
     for id in ids {
         simulation.block_relay_links(id, snapshot_ms + 5000, |other| {
-            let is_reachable = other == Address::Client || ids.map(Address::Relay).contains(&other);
+            let is_reachable = matches!(other, Address::Client | Address::Replica(_))
+                || ids.map(Address::Relay).contains(&other);
             [f64::from(!is_reachable); 2]
         });
     }

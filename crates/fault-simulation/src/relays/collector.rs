@@ -12,6 +12,7 @@ use bytes::Bytes;
 
 use super::Address;
 use super::network::Responder;
+use super::witnesses::REPLICA_URLS;
 use crate::simulation::{Process, Simulation};
 
 pub(super) fn create_signing_key() -> SigningKey {
@@ -25,6 +26,12 @@ impl Simulation {
         sync: RelaySync,
         respond: Responder<RelayDirective>,
     ) {
+        let respond = |simulation: &mut Self, mut directive: Option<RelayDirective>| {
+            if let Some(witnesses) = directive.as_mut().and_then(|each| each.witnesses.as_mut()) {
+                witnesses.replica_urls = REPLICA_URLS.map(String::from).into();
+            }
+            respond(simulation, directive)
+        };
         let event = Event::SyncRelay(Box::new(sync), Box::new(self.create_reply(respond)));
         self.schedule_input(self.get_collector(node).id, 0, event);
     }

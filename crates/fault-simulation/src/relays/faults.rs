@@ -272,7 +272,8 @@ impl Simulation {
     ) {
         let nodes = self.hosts.keys().copied().map(Address::Node);
         let relays = self.relays.hosts.keys().copied().map(Address::Relay);
-        for other in nodes.chain(relays).chain([Address::Client]) {
+        let others = [Address::Client, Address::Replica(0), Address::Replica(1)];
+        for other in nodes.chain(relays).chain(others) {
             let links = [(Address::Relay(id), other), (other, Address::Relay(id))];
             for (link, probability) in links.into_iter().zip(get_probabilities(other)) {
                 if self.rng.random_bool(probability) {

@@ -247,6 +247,12 @@ impl Simulation {
             }
             Action::CallPeer { id, peer, request } => self.call_peer(relay, id, &peer, request),
             Action::Deliver { id, query, batch } => self.deliver_batch(relay, id, query, batch),
+            Action::CallWitness {
+                id,
+                witness,
+                report,
+                ..
+            } => self.call_witness(relay, id, witness, report),
             Action::RunJob(job) => self.start_spool_job(relay, job),
         }
     }

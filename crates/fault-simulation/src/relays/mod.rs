@@ -10,6 +10,7 @@ mod gateways;
 mod host;
 mod ledger;
 mod network;
+mod witnesses;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -23,6 +24,7 @@ use self::host::RelayHost;
 use self::ledger::Ledger;
 pub(crate) use self::network::Address;
 use self::network::Links;
+use self::witnesses::Witnesses;
 use crate::scenario::RelayScenario;
 use crate::simulation::Simulation;
 
@@ -48,6 +50,7 @@ pub(crate) struct Relays {
     pub browsers: Browsers,
     pub ledger: Ledger,
     journals: JournalObserver,
+    pub witnesses: Witnesses,
     /// An epoch whose batches every collector answers with 503.
     pub unavailable_epoch: Option<Epoch>,
     pub faults: RelayFaults,

@@ -15,6 +15,8 @@ pub(crate) enum Address {
     Client,
     Relay(RelayId),
     Node(NodeId),
+    /// The randomness replica with this index.
+    Replica(usize),
 }
 
 /// Sends a response. `None` is an error status or a reset connection.
@@ -69,7 +71,7 @@ impl Simulation {
                 return;
             }
             let paused_until_ms = match address {
-                Address::Client => 0,
+                Address::Client | Address::Replica(_) => 0,
                 Address::Relay(id) => simulation.relays.hosts[&id].paused_until_ms,
                 Address::Node(id) => simulation.hosts[&id].paused_until_ms,
             };
@@ -107,9 +109,10 @@ impl Simulation {
     }
 
     /// Identifies the process that runs at `address`.
-    fn get_start_number(&self, address: Address) -> Option<u64> {
+    pub(super) fn get_start_number(&self, address: Address) -> Option<u64> {
         match address {
             Address::Client => Some(0),
+            Address::Replica(index) => (!self.randomness.replicas[index].is_down).then_some(0),
             Address::Relay(id) => Some(self.relays.hosts.get(&id)?.process.as_ref()?.start_ms),
             Address::Node(id) => Some(self.hosts.get(&id)?.process.as_ref()?.id.1),
         }

@@ -293,11 +293,7 @@ impl Simulation {
     /// A crash can come before the job's effect, or between its effect and its completion.
     fn start_job(&mut self, id: ProcessId, job: Job) {
         let limit_ms = self.hosts[&id.0].job_duration_ms / 2;
-        let mut draw_delay_ms = |min_ms| match job.queue {
-            // Nothing waits for this job, so its longest duration is its worst case.
-            JobQueue::RelayVersions => limit_ms,
-            _ => self.rng.random_range(min_ms..=limit_ms),
-        };
+        let mut draw_delay_ms = |min_ms| self.rng.random_range(min_ms..=limit_ms);
         let (start_delay_ms, end_delay_ms) = (
             draw_delay_ms(0) + (self.hosts[&id.0].get_job_delay_ms)(job.queue),
             draw_delay_ms(1),

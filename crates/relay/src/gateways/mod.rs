@@ -70,7 +70,7 @@ impl Gateways {
         Ok(())
     }
 
-    fn get_urls(&self) -> Arc<[String]> {
+    pub fn get_urls(&self) -> Arc<[String]> {
         self.urls.borrow().clone()
     }
 

@@ -7,6 +7,7 @@ mod environment;
 mod name;
 mod peers;
 mod sync;
+mod witnesses;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -24,6 +25,7 @@ use tokio_util::sync::CancellationToken;
 use self::configuration_store::{ConfigurationStore, read_clocks};
 use self::environment::RelayEnvironment;
 use self::peers::{NAME_PATH, Peers, SPOOL_PATH_PREFIX, WARM_UP_PATH, read_message};
+use self::witnesses::Witnesses;
 use crate::gateways::Gateways;
 use crate::routes::{build_unavailable, mark_as_refusal};
 use crate::{MixingConfig, RelayError};
@@ -54,7 +56,11 @@ impl Mixing {
             ..config.clone()
         };
         let peers = Peers::new(&config)?;
-        let environment = Arc::new(RelayEnvironment { peers, gateways });
+        let environment = Arc::new(RelayEnvironment {
+            peers,
+            witnesses: Witnesses::new(gateways.clone()),
+            gateways,
+        });
         let (disk, settings) = (Arc::new(disk), config.to_spool_settings());
         Ok(Self {
             configurations: ConfigurationStore::load(disk.clone(), settings.max_delay)?.into(),
@@ -81,7 +87,9 @@ impl Mixing {
 
     /// Checks that clients can report, and that the loss of one more relay's disk would lose nothing.
     fn check_health(&self) -> Result<(), String> {
-        let RelayEnvironment { peers, gateways } = &*self.environment;
+        let RelayEnvironment {
+            peers, gateways, ..
+        } = &*self.environment;
         // An outage of the cluster ends by itself, but a wrong token or CA needs an operator.
         if gateways.is_relay_refused() {
             return Err((gateways.health).append_failure("no collector accepts this relay"));
@@ -166,9 +174,14 @@ impl Mixing {
             .refusals
             .get_or_create(&[("reason", refusal.to_label())]))
         .inc();
-        let RelayEnvironment { peers, gateways } = &*self.environment;
+        let RelayEnvironment {
+            peers,
+            gateways,
+            witnesses,
+        } = &*self.environment;
         match refusal {
             Refusal::NoPeer => peers.health.append_failure(refusal),
+            Refusal::NoWitness => witnesses.health.append_failure(refusal),
             _ if gateways.count_healthy_gateways() == 0 => gateways.health.append_failure(refusal),
             _ => refusal.to_string(),
         }

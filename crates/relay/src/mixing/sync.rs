@@ -84,7 +84,10 @@ impl Mixing {
         let response = check_status(request.json(sync).timeout(POLL_TIMEOUT).send().await?).await?;
         let body = read_body(reqwest::Body::from(response), MAX_DIRECTIVE_BYTES).await?;
         let directive: RelayDirective = serde_json::from_slice(&body)?;
-        if sync.cluster.is_foreign(&directive) {
+        let is_foreign = sync.cluster.is_foreign(&directive);
+        let node_id = directive.witnesses.as_ref().map(|each| each.node_id);
+        (self.environment.witnesses).record_collector(url, node_id, is_foreign);
+        if is_foreign {
             return Err(Failure {
                 cause: FOREIGN_CLUSTER_CAUSE.into(),
                 is_refusal: true,

@@ -12,6 +12,7 @@ pub(crate) mod receipts;
 pub(crate) mod record;
 mod replication_output;
 pub(crate) mod segment;
+pub(crate) mod version;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -77,4 +78,5 @@ pub(crate) enum Output {
     },
     DenialsSaved(io::Result<()>),
     RecordSaved(io::Result<Box<record::Record>>),
+    VersionSaved(io::Result<()>),
 }

@@ -7,15 +7,17 @@ use std::path::Path;
 use asterism_envelope::{DiskVersion, EnvelopeKey, RelayEpochState, RelayRole};
 use asterism_protocol::{Epoch, EpochSchedule, Schedule, ScheduleId};
 use asterism_storage::{Disk, StorageError, read_atomic, write_atomic};
+use asterism_witness::{DiskKey, History};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use super::directory::ignore_missing_directory;
 use super::format::is_media_error;
 use super::{FileId, FilePrefix};
+use crate::WitnessId;
 
 const FILE_NAME: &str = "spool-state";
-/// An empty file that exists while the saved [`Progress::stored`] and erased journals are valid.
+/// An empty file that exists while the saved [`Progress::stored`] and the last version's journals are valid.
 const LIST_MARKER_NAME: &str = "spool-listed";
 const FORMAT_VERSION: u32 = 1;
 /// An empty file that is never changed, so that only a copy has other attributes.
@@ -29,27 +31,15 @@ pub(crate) struct Record {
     pub disk: DiskVersion,
     pub peer_disks: BTreeMap<String, DiskVersion>,
     pub origin: Option<Origin>,
-    /// Whether every peer has restored its copies since the disk was new or possibly restored.
+    /// Whether every peer has restored its copies since the disk was new or has lost data.
     pub is_synchronized: bool,
-    /// See [`asterism_envelope::SpoolReport::outage_ids`].
-    pub outage_ids: BTreeMap<String, u32>,
+    /// Only releases up to 0.4.0-dev use it.
+    outage_ids: BTreeMap<String, u32>,
     /// `None` until a new or possibly restored disk has read the cluster's state.
     pub membership: Option<Membership>,
     pub schedule: Option<EpochSchedule>,
     pub revision: u32,
     pub epochs: BTreeMap<Epoch, EpochRecord>,
-    /// For each neighbor that is the only witness of a start, the disk's version at that start.
-    #[serde(skip)]
-    pub unwitnessed_versions: BTreeMap<String, u64>,
-    /// See [`asterism_envelope::RelaySync::checked_disk_version`].
-    #[serde(skip)]
-    pub checked_version: u64,
-    /// The journals of the last versions that are erased, or are about to be.
-    #[serde(skip)]
-    pub erased_journals: BTreeMap<FileId, ErasedJournal>,
-    /// `erased_journals` may lack journals that were created before this version, or any if `None`.
-    #[serde(skip)]
-    pub first_erasure_version: Option<u64>,
     /// The number of starts since a process last ran for some seconds.
     #[serde(skip)]
     pub recent_start_count: u8,
@@ -59,33 +49,31 @@ pub(crate) struct Record {
     /// See [`asterism_envelope::ClusterIdentity::id`].
     #[serde(skip)]
     pub cluster_id: Option<u64>,
-    /// The neighbors that ran until a start of this relay, and have yet to restore the copies that it
-    /// may have lost. Each has the epochs of such copies, once a directive has listed them.
-    #[serde(skip)]
-    pub unrestored_peers: BTreeMap<String, BTreeSet<Epoch>>,
     /// The last IDs that losses of data have replaced, the latest first.
     #[serde(skip)]
     pub former_disk_ids: Vec<u64>,
+    #[serde(skip)]
+    pub witnesses: WitnessRecord,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct ErasedJournal {
-    pub envelope_count: u32,
-    /// The disk's version when the entry was added.
-    pub version: u64,
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct WitnessRecord {
+    pub history: History,
+    /// Random for each disk ID, and secret, because anyone can send a report to a randomness replica.
+    pub replica_key: DiskKey,
+    /// The witnesses that may have versions of confirmed uploads. During a change, the new set follows the old.
+    pub sets: Vec<BTreeSet<WitnessId>>,
+    /// See [`asterism_envelope::WitnessDirective::replica_ca_certificate`].
+    pub replica_ca_certificate: Option<String>,
+    /// The version with which the directory was copied, until the disk is verified.
+    pub copied_version: Option<u64>,
 }
 
 /// The fields of [`Record`] that follow [`Progress`], so that release 0.3.0 ignores them.
 #[derive(Default, Serialize, Deserialize)]
 struct Trailer {
     #[serde(deserialize_with = "deserialize_or_default")]
-    unwitnessed_versions: BTreeMap<String, u64>,
-    #[serde(deserialize_with = "deserialize_or_default")]
-    checked_version: Option<u64>,
-    #[serde(deserialize_with = "deserialize_or_default")]
-    erased_journals: BTreeMap<FileId, ErasedJournal>,
-    #[serde(deserialize_with = "deserialize_or_default")]
-    first_erasure_version: Option<u64>,
+    unused_fields: UnusedFields,
     #[serde(deserialize_with = "deserialize_or_default")]
     recent_start_count: u8,
     #[serde(deserialize_with = "deserialize_or_default")]
@@ -93,10 +81,20 @@ struct Trailer {
     #[serde(deserialize_with = "deserialize_or_default")]
     cluster_id: Option<u64>,
     #[serde(deserialize_with = "deserialize_or_default")]
-    unrestored_peers: BTreeMap<String, BTreeSet<Epoch>>,
-    #[serde(deserialize_with = "deserialize_or_default")]
     former_disk_ids: Vec<u64>,
+    #[serde(deserialize_with = "deserialize_or_default")]
+    witnesses: WitnessRecord,
+    #[serde(deserialize_with = "deserialize_or_default")]
+    version: u64,
 }
+
+/// With these, releases up to 0.4.0-dev have detected some rollbacks.
+type UnusedFields = (
+    BTreeMap<String, u64>,
+    Option<u64>,
+    BTreeMap<FileId, (u32, u64)>,
+    Option<u64>,
+);
 
 /// The counts that change too often to be saved at once.
 #[derive(Default, Serialize, Deserialize)]
@@ -107,6 +105,12 @@ pub(crate) struct Progress {
     /// One for each of `stored`. The file of release 0.3.0 ends before it, and that release ignores it.
     #[serde(deserialize_with = "deserialize_or_default")]
     pub details: Vec<FileDetails>,
+    /// The last [`SavedVersion::version`](super::version::SavedVersion::version) that precedes these counts.
+    #[serde(skip)]
+    pub version: u64,
+    /// False if a failed save has voided `stored`.
+    #[serde(skip)]
+    pub is_listed: bool,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -131,6 +135,7 @@ pub(crate) struct Membership {
     pub is_synchronized: bool,
     pub successors: Vec<String>,
     pub peers: BTreeSet<String>,
+    /// Only releases up to 0.4.0-dev use it.
     pub outage_ids: BTreeMap<String, u32>,
 }
 
@@ -199,18 +204,15 @@ impl Record {
     pub fn load(disk: &dyn Disk) -> Result<(Self, Progress), StorageError> {
         let (mut record, mut progress, trailer): (Self, Progress, Trailer) =
             read_or_default(disk, FILE_NAME, FORMAT_VERSION)?;
-        record.unwitnessed_versions = trailer.unwitnessed_versions;
-        record.checked_version = trailer.checked_version.unwrap_or(record.disk.version);
-        record.erased_journals = trailer.erased_journals;
         record.named_schedules = trailer.named_schedules;
         record.cluster_id = trailer.cluster_id;
         record.former_disk_ids = trailer.former_disk_ids;
-        record.unrestored_peers = trailer.unrestored_peers;
-        record.first_erasure_version = trailer.first_erasure_version;
+        (record.witnesses, progress.version) = (trailer.witnesses, trailer.version);
+        record.outage_ids.clear();
         record.recent_start_count = trailer.recent_start_count;
-        if disk.get_file_status(Path::new(LIST_MARKER_NAME)).is_err() {
+        progress.is_listed = disk.get_file_status(Path::new(LIST_MARKER_NAME)).is_ok();
+        if !progress.is_listed {
             progress.stored.clear();
-            record.first_erasure_version = None;
         }
         Ok((record, progress))
     }
@@ -235,14 +237,12 @@ impl Record {
 
     pub fn save(&self, disk: &dyn Disk, progress: &Progress) -> io::Result<()> {
         let trailer = Trailer {
-            unwitnessed_versions: self.unwitnessed_versions.clone(),
-            checked_version: Some(self.checked_version),
-            erased_journals: self.erased_journals.clone(),
+            unused_fields: UnusedFields::default(),
             named_schedules: self.named_schedules.clone(),
             cluster_id: self.cluster_id,
             former_disk_ids: self.former_disk_ids.clone(),
-            unrestored_peers: self.unrestored_peers.clone(),
-            first_erasure_version: self.first_erasure_version,
+            witnesses: self.witnesses.clone(),
+            version: progress.version,
             recent_start_count: self.recent_start_count,
         };
         let payload =

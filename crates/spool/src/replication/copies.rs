@@ -174,6 +174,8 @@ pub(super) fn finish_write(
     (file.envelope_count, file.is_fully_counted) = (prefix.envelope_count, true);
     if file.is_segment {
         context.files.complete_segment(prefix.id, now_ms);
+    } else {
+        context.versions.record_write(prefix, now_ms);
     }
     context.files.set_size(prefix.id, size_bytes);
     Ok(encode_message(&()))

@@ -151,7 +151,13 @@ impl Intake {
                         );
                         (self.shedder).record_confirmation(now_ms - commit.arrival_ms, now_ms);
                     }
-                    (self.requests).answer_uploads(context, commit.uploads, result);
+                    match result {
+                        Ok(()) => journal.await_witnesses(commit, now_ms),
+                        Err(_) => (self.requests).answer_uploads(context, commit.uploads, result),
+                    }
+                }
+                while let Some((uploads, result)) = journal.poll_confirmation(context, links) {
+                    (self.requests).answer_uploads(context, uploads, result);
                 }
             }
             while let Some(index) =
@@ -181,7 +187,9 @@ impl Intake {
     /// Returns the next time after `now_ms` at which [`Self::advance_writers`] has work.
     pub fn find_timeout_ms(&self, now_ms: i64) -> Option<i64> {
         let times_ms = self.writers.values().flat_map(|writer| {
-            let journal_times_ms = writer.journals.iter().flat_map(Journal::list_timeouts_ms);
+            let journal_times_ms = writer.journals.iter().flat_map(|journal| {
+                (journal.confirmations.iterate_timeouts_ms()).chain(journal.list_timeouts_ms())
+            });
             journal_times_ms.chain(writer.find_commit_ms())
         });
         times_ms.filter(|&time_ms| time_ms > now_ms).min()

@@ -10,9 +10,9 @@
 use std::collections::VecDeque;
 use std::io;
 
-use asterism_envelope::DiskVersion;
 use rand::RngExt;
 
+use super::confirmations::Confirmations;
 use super::links::Links;
 use super::mixer::Mixer;
 use super::successors::{AppendCall, Part, Successors};
@@ -25,7 +25,7 @@ use crate::state::receipts::truncate_receipt;
 use crate::window::Window;
 use crate::{PreparedUpload, UploadFailure};
 
-pub(super) const COMMIT_TIMEOUT_MS: i64 = 5000;
+pub(crate) const COMMIT_TIMEOUT_MS: i64 = 5000;
 /// A commit takes no upload beyond this size, which a connection sends in one round trip.
 pub(super) const COMMIT_SIZE_BYTES: usize = 1 << 20;
 
@@ -50,8 +50,7 @@ pub(super) struct Journal {
     /// Its successor is slow or silent, and the pool's later commits go to the other one.
     is_bypassed: bool,
     end_ms: i64,
-    /// This relay's disk before the first commit.
-    disk: DiskVersion,
+    pub confirmations: Confirmations,
 }
 
 pub(super) struct Commit {
@@ -69,7 +68,7 @@ pub(super) struct Commit {
     /// After this time without any confirmation, no further commit goes to its successor.
     overdue_age_ms: i64,
     /// After this time without any confirmation, it goes to the other successor too.
-    stall_timeout_ms: i64,
+    pub stall_timeout_ms: i64,
     /// Whether its successor takes a further commit before it has answered.
     allows_next_commit: bool,
 }
@@ -113,10 +112,7 @@ impl Journal {
             has_failed_commit: false,
             is_bypassed: false,
             end_ms: now_ms + context.settings.get_journal_lifetime_ms(),
-            disk: DiskVersion {
-                version: context.durable_disk_version,
-                ..context.record.disk
-            },
+            confirmations: Confirmations::default(),
         }
     }
 
@@ -168,7 +164,10 @@ impl Journal {
     }
 
     pub fn has_ended(&self, context: &Context) -> bool {
-        self.commits.is_empty() && !self.is_writing() && !self.takes_commits(context)
+        self.commits.is_empty()
+            && self.confirmations.is_empty()
+            && !self.is_writing()
+            && !self.takes_commits(context)
     }
 
     /// Returns the times at which [`Self::poll_commit`] or [`Self::has_ended`] may change without an event.
@@ -208,6 +207,7 @@ impl Journal {
             let flight_bytes = earlier_bytes + (self.encoder.size_bytes() - offset) as usize;
             self.add_commit(context, links, group, arrival_ms, flight_bytes);
         }
+        (self.confirmations).send_requests(context, &self.successors, &self.parts);
     }
 
     /// Writes the parts that a successor has stored. Only the last write of a journal may be torn, so none
@@ -283,6 +283,7 @@ impl Journal {
             Ok(()) => {
                 context.files[self.prefix.id].envelope_count = part.prefix.envelope_count;
                 self.written_part_count = self.writing_part_count;
+                (context.versions).record_write(part.prefix, context.now_ms());
                 WriteState::Succeeded
             }
             Err(error) => {
@@ -345,8 +346,6 @@ impl Journal {
         let commit = self.commits.pop_front()?;
         if is_durable {
             links.record_commit(elapsed_ms, context.now_ms());
-            (context.shared_commits).confirm_prefix(self.parts[index].prefix);
-            (self.successors).queue_notices(context, index, self.parts[index].prefix, self.disk);
         } else {
             (self.has_failed_commit, self.end_ms) = (true, context.now_ms());
         }
@@ -354,6 +353,22 @@ impl Journal {
             commit,
             is_durable.then_some(()).ok_or(UploadFailure::Unknown),
         ))
+    }
+
+    /// Takes the durable `commit` that [`Self::poll_commit`] has just returned.
+    pub fn await_witnesses(&mut self, commit: Commit, now_ms: i64) {
+        let part_index = self.parts.len() - self.commits.len() - 1;
+        self.confirmations.add_commit(commit, part_index, now_ms);
+    }
+
+    /// See [`Confirmations::poll_uploads`].
+    pub fn poll_confirmation(
+        &mut self,
+        context: &mut Context,
+        links: &Links,
+    ) -> Option<(Vec<PreparedUpload>, Result<(), UploadFailure>)> {
+        (self.confirmations).send_requests(context, &self.successors, &self.parts);
+        (self.confirmations).poll_uploads(context, links, &mut self.successors, &self.parts)
     }
 
     /// A successor that has stored more than this relay takes the rest over.

@@ -1,5 +1,6 @@
 //! Takes an upload from its arrival until it is in a segment on two relays, and keeps it on two.
 
+mod confirmations;
 mod copies;
 mod flight_window;
 mod incoming;
@@ -7,7 +8,6 @@ mod intake;
 mod journal;
 mod links;
 mod mixer;
-pub(crate) mod notices;
 mod parts;
 mod repair;
 mod shedding;
@@ -19,9 +19,9 @@ use bytes::Bytes;
 
 pub(crate) use self::copies::Answer;
 use self::incoming::Append;
+pub(crate) use self::journal::COMMIT_TIMEOUT_MS;
 use crate::data::{FileId, ReplicationOutput};
 use crate::message::{NEEDS_PAGES, Operation, encode_message};
-use crate::state::POLL_TIMEOUT_MS;
 use crate::state::context::{Context, Purpose};
 use crate::state::peers::Peer;
 use crate::{Action, Now, PreparedUpload, Refusal, SpoolSettings};
@@ -42,7 +42,7 @@ pub(crate) enum ReplicationCall {
     Append(successors::AppendCall),
     NewSegment(FileId),
     Repair(FileId),
-    Notice,
+    Witness(confirmations::WitnessCall),
 }
 
 impl Replication {
@@ -72,7 +72,6 @@ impl Replication {
     pub fn advance_commits(&mut self, context: &mut Context) {
         self.intake
             .advance_writers(context, &mut self.links, &mut self.mixer);
-        notices::send_notices(context);
     }
 
     /// Returns the next time after `now_ms` at which [`Self::advance_commits`] has work.
@@ -109,7 +108,7 @@ impl Replication {
         self.repair.plan_repairs(context);
     }
 
-    /// Handles a peer's `operation` that stores a copy or a notice.
+    /// Handles a peer's `operation` that stores a copy.
     pub fn handle_request(
         &mut self,
         context: &mut Context,
@@ -119,12 +118,6 @@ impl Replication {
         payload: Bytes,
     ) -> Answer {
         match operation {
-            Operation::RecordCommit(notice) => {
-                if let Some(index) = sender_index {
-                    context.peers[index].received_notice = Some(notice);
-                }
-                Ok(Some(encode_message(&())))
-            }
             Operation::AppendJournal { prefix, offset } => {
                 let index = copies::check_sender(context, sender_index, prefix.id)?;
                 let append = Append::new(context, request_id, index, prefix, offset, payload);
@@ -194,7 +187,11 @@ impl Replication {
                 self.repair
                     .handle_peer_write(context, &self.links, id, is_stored)
             }
-            ReplicationCall::Notice => context.peers[peer_index].is_notice_in_flight = false,
+            ReplicationCall::Witness(call) => {
+                if let Some(journal) = self.intake.find_journal(call.id) {
+                    (journal.confirmations).finish_call(peer_index, call, is_stored, now_ms);
+                }
+            }
         }
     }
 
@@ -255,8 +252,7 @@ impl Replication {
 impl ReplicationCall {
     pub fn get_timeout_ms(self, settings: &SpoolSettings, peer: &Peer) -> i64 {
         match self {
-            Self::Notice => POLL_TIMEOUT_MS,
-            Self::Append(_) => journal::COMMIT_TIMEOUT_MS,
+            Self::Append(_) | Self::Witness(_) => COMMIT_TIMEOUT_MS,
             _ if peer.is_reachable() => settings.get_copy_timeout_ms(),
             _ => 0,
         }

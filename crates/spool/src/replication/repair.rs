@@ -278,7 +278,8 @@ fn find_change(context: &Context, id: FileId, file: &File) -> Option<Change> {
     // Two holders that do not reach each other would send this copy again.
     let is_surplus = replicas.iter().all(|&index| {
         file.is_held_by(index) == Some(true)
-            && file.get_view(index).held_since_ms <= peers[index].answered_ms - DISCARD_DELAY_MS
+            && file.get_view(index).held_since_ms
+                <= peers[index].witnessed_ms.saturating_sub(DISCARD_DELAY_MS)
             && peers[index].is_reachable()
             && peers[index].status.reaches_all_peers
     });

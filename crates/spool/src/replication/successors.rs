@@ -2,16 +2,18 @@
 
 use std::cmp::Reverse;
 
-use asterism_envelope::DiskVersion;
 use bytes::Bytes;
 
 use super::ReplicationCall;
 use super::journal::COMMIT_SIZE_BYTES;
 use super::links::Links;
 use crate::data::FilePrefix;
-use crate::message::{AppendedUploads, CommitNotice, CommitUploads, Operation};
+use crate::message::{AppendedUploads, CommitUploads, Operation};
 use crate::state::context::Context;
 use crate::state::shared_commits;
+
+/// How often a failed request is sent to the same successor again.
+const MAX_REPEAT_COUNT: u32 = 2;
 
 /// The pages of one commit.
 pub(super) struct Part {
@@ -37,8 +39,6 @@ pub(super) struct Successors(Vec<Successor>);
 /// The counts are those of leading parts.
 struct Successor {
     peer_index: usize,
-    /// As known before the first commit.
-    disk: DiskVersion,
     confirmed_count: usize,
     /// The parts that are confirmed or in flight. A failure resets it to `confirmed_count`.
     sent_count: usize,
@@ -56,7 +56,6 @@ impl Successors {
     pub fn new(context: &Context) -> Self {
         let create_successor = |&peer_index| Successor {
             peer_index,
-            disk: get_peer_disk(context, peer_index),
             confirmed_count: 0,
             sent_count: 0,
             offered_count: 0,
@@ -85,6 +84,17 @@ impl Successors {
     pub fn count_copied_parts(&self) -> usize {
         let counts = self.0.iter().map(|successor| successor.confirmed_count);
         counts.max().unwrap_or(0)
+    }
+
+    /// Returns the peer indexes of the successors that have confirmed the part.
+    pub fn iterate_holders(&self, part_index: usize) -> impl Iterator<Item = usize> {
+        let holders = (self.0.iter()).filter(move |each| each.confirmed_count > part_index);
+        holders.map(|successor| successor.peer_index)
+    }
+
+    /// Returns the peer index of each successor, with the number of parts that it has or is about to receive.
+    pub fn iterate_sent_counts(&self) -> impl Iterator<Item = (usize, usize)> {
+        (self.0.iter()).map(|successor| (successor.peer_index, successor.sent_count))
     }
 
     /// Returns the peer indexes of the successors to which the part is on its way.
@@ -145,9 +155,9 @@ impl Successors {
         let epoch = parts[part_index].prefix.id.epoch;
         let candidates = self.0.iter().filter(|successor| {
             let peer = &context.peers[successor.peer_index];
-            // One reset connection must not fail all commits in flight, so the request is repeated once.
+            // A reset connection must not fail all commits in flight, and the next one may be reset too.
             let may_repeat = successor.offered_count < parts.len()
-                || successor.failure_count <= successor.earlier_failure_count + 1;
+                || successor.failure_count <= successor.earlier_failure_count + MAX_REPEAT_COUNT;
             // Release 0.3 refuses a request that arrives before the previous one is stored.
             let may_send =
                 peer.extension.is_some() || successor.sent_count == successor.confirmed_count;
@@ -159,6 +169,7 @@ impl Successors {
         let successor = candidates.min_by_key(|successor| {
             let index = successor.peer_index;
             (
+                !context.peers[index].is_witnessed(),
                 successor.offered_count > successor.sent_count,
                 Reverse((successor.confirmed_count, successor.sent_count)),
                 context.peers[index].status.is_disk_slow,
@@ -219,44 +230,4 @@ impl Successors {
             context.call_peer(peer_index, ReplicationCall::Append(call), operation, &pages);
         }
     }
-
-    /// Tells the successor without the part that ends `prefix`, or its substitutes, which disks have it.
-    pub fn queue_notices(
-        &self,
-        context: &mut Context,
-        part_index: usize,
-        prefix: FilePrefix,
-        own_disk: DiskVersion,
-    ) {
-        let has_part = |successor: &&Successor| successor.confirmed_count > part_index;
-        let notice = self.0.iter().find(has_part).map(|holder| CommitNotice {
-            prefix,
-            disks: [own_disk, holder.disk],
-        });
-        let Some(other) = self.0.iter().find(|other| !has_part(other)) else {
-            return;
-        };
-        // The timeout of a poll would leave the commits of 2 s without a witness.
-        let witness = &context.peers[other.peer_index];
-        let substitute_ms = match witness.is_reachable() {
-            true => witness.answered_ms + 2 * context.settings.get_poll_interval_ms(),
-            false => i64::MIN,
-        };
-        for position in 0..context.peers.neighbors().len() {
-            let index = context.peers.neighbors()[position];
-            let peer = &mut context.peers[index];
-            let is_substitute = peer.answered_ms > substitute_ms
-                && (self.0.iter()).all(|successor| successor.peer_index != index);
-            if index == other.peer_index || is_substitute {
-                peer.unsent_notice = notice.filter(|_| peer.is_reachable());
-            }
-        }
-    }
-}
-
-/// Returns the peer's disk with its highest known version. A peer publishes 0 just after a restart.
-fn get_peer_disk(context: &Context, peer_index: usize) -> DiskVersion {
-    let peer = &context.peers[peer_index];
-    let known_disk = context.record.peer_disks.get(&peer.name).copied();
-    (known_disk.filter(|disk| disk.is_after(peer.status.disk))).unwrap_or(peer.status.disk)
 }

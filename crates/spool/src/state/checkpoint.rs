@@ -4,11 +4,10 @@ use std::io;
 
 use super::context::Context;
 use super::files::File;
-use super::{polls, witnesses};
+use super::polls;
 use crate::data::Output;
 use crate::data::directory::sync_directory;
-use crate::data::record::Record;
-use crate::replication::notices;
+use crate::data::record::{Progress, Record};
 
 const SAVE_INTERVAL_MS: i64 = 1000;
 
@@ -16,19 +15,28 @@ const SAVE_INTERVAL_MS: i64 = 1000;
 pub(super) struct Checkpoint {
     /// What a crash would leave. Reports to the cluster rest on it.
     pub saved_record: Record,
+    /// The [`Progress::version`] of `saved_record`, and when its save started.
+    pub saved_version: u64,
+    pub saved_start_ms: i64,
+    /// Whether this process has saved `saved_record`.
+    is_durable: bool,
     is_saving: bool,
     /// The number of the last save that has started, and of the last that has succeeded.
     started_number: u64,
     saved_number: u64,
     started_ms: i64,
+    started_version: u64,
     next_save_ms: i64,
 }
 
 impl Checkpoint {
-    /// `record` is derived from the disk alone, so the first report may rest on it.
-    pub fn new(record: &Record) -> Self {
+    /// The record is derived from the disk alone, so the first report may rest on it, even if the start
+    /// could not save it.
+    pub fn new(context: &Context, is_durable: bool) -> Self {
         Self {
-            saved_record: record.clone(),
+            saved_record: context.record.clone(),
+            saved_version: context.versions.started_version,
+            is_durable,
             ..Self::default()
         }
     }
@@ -38,12 +46,17 @@ impl Checkpoint {
         file.save_number >= Some(self.saved_number)
     }
 
-    /// Returns 0 until the first save, because the loaded record may not be durable.
-    pub fn get_checked_version(&self) -> u64 {
-        match self.saved_number {
-            0 => 0,
-            _ => self.saved_record.checked_version,
+    /// Returns whether a version may list `file`, which then stays until a later record lacks it.
+    pub fn list_in_version(&self, file: &mut File) -> bool {
+        if file.count_pending() > 0 {
+            file.save_number = Some(self.started_number);
         }
+        file.save_number == Some(self.started_number)
+    }
+
+    /// Returns whether the next start would know the disk ID of `record`, and this process's start.
+    pub fn has_saved_history(&self, record: &Record) -> bool {
+        self.is_durable && self.saved_record.disk.disk_id == record.disk.disk_id
     }
 
     /// Returns whether the last save has failed. The next may need the space of the listed files.
@@ -52,7 +65,6 @@ impl Checkpoint {
     }
 
     pub fn start_save(&mut self, context: &mut Context) {
-        notices::record_erasures(context);
         let has_changed = context.record != self.saved_record
             || (context.files.iter())
                 .any(|(_, file)| self.is_listed(file) != (file.count_pending() > 0));
@@ -63,17 +75,15 @@ impl Checkpoint {
         if can_write && (is_due || has_changed || is_failing) {
             if is_due {
                 self.next_save_ms = now_ms + SAVE_INTERVAL_MS;
-                context.record.disk.version += u64::from(
-                    polls::is_disk_checked(context) && !witnesses::awaits_collectors(context),
-                );
-                if context.lease.is_some() {
-                    context.record.checked_version = context.record.disk.version;
-                }
+                context.record.disk.version += u64::from(polls::is_disk_checked(context));
             }
             (self.is_saving, self.started_number) = (true, self.started_number + 1);
-            self.started_ms = now_ms;
+            (self.started_ms, self.started_version) = (now_ms, context.versions.started_version);
             let record = Box::new(context.record.clone());
-            let progress = context.files.create_progress(self.started_number, now_ms);
+            let progress = Progress {
+                version: self.started_version,
+                ..context.files.create_progress(self.started_number, now_ms)
+            };
             context.run_timed_job(move |disk| {
                 // The record is not in the directory of the journals, which may be the only failure.
                 let result = (is_failing.then(|| sync_directory(disk)).transpose())
@@ -88,10 +98,9 @@ impl Checkpoint {
         match result {
             Ok(record) => {
                 context.disk.record_success(self.started_ms);
-                context.durable_disk_version = record.disk.version;
-                if witnesses::may_publish_version(context, record.disk.version) {
-                    context.saved_disk_version = record.disk.version;
-                }
+                context.saved_disk_version = record.disk.version;
+                (self.saved_version, self.saved_start_ms) = (self.started_version, self.started_ms);
+                self.is_durable = true;
                 (self.saved_number, self.saved_record) = (self.started_number, *record)
             }
             Err(error) => context.disk.record_error(&error, context.now_ms()),

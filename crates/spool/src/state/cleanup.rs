@@ -11,7 +11,6 @@ use crate::data::directory::{erase_spool_file, ignore_missing_directory, sync_di
 use crate::data::record::Record;
 use crate::data::segment::{BLOCK_SIZE_BYTES, trim_segment};
 use crate::data::{FileId, FilePrefix, Output};
-use crate::replication::notices::may_erase;
 
 /// Limit on the files of one job, which stay locked until it ends.
 const MAX_JOB_FILE_COUNT: usize = 16;
@@ -60,14 +59,10 @@ impl Cleanup {
         }
         let has_save_failed = checkpoint.has_failed();
         let (mut erasures, mut trims) = (Vec::new(), Vec::new());
-        let files = (context.files.iter_mut()).filter(|(id, file)| {
+        let files = (context.files.iter_mut()).filter(|(_, file)| {
             !file.is_locked
                 && match file.state {
-                    FileState::Obsolete if has_save_failed => may_erase(&context.record, *id, file),
-                    FileState::Obsolete => {
-                        !checkpoint.is_listed(file)
-                            && may_erase(&checkpoint.saved_record, *id, file)
-                    }
+                    FileState::Obsolete => has_save_failed || !checkpoint.is_listed(file),
                     _ => is_trim_due(file),
                 }
         });

@@ -18,7 +18,8 @@ use super::poll_lists::FileStatuses;
 use super::receipts::Receipts;
 use super::shared_commits::SharedCommits;
 use super::sources::Sources;
-use super::witnesses::UncheckedStart;
+use super::versions::Versions;
+use super::witnesses::Witnesses;
 use crate::data::record::Record;
 use crate::data::{FileId, FileRange, Header, Layout, Output, Pool, ReadError};
 use crate::delivery::clock::Clock;
@@ -27,7 +28,8 @@ use crate::replication::ReplicationCall;
 use crate::window::Window;
 use crate::{Action, Job, Now, Refusal, SpoolSettings};
 
-/// A file that no peer has replaced counts as a lost disk after this many takeover delays of `EIO`.
+/// A file that no peer has replaced counts as a lost disk after this many takeover delays of `EIO`, once
+/// its epoch drains. Until then a later read may succeed, and nothing needs a decision.
 const UNREADABLE_TIMEOUT_FACTOR: i64 = 20;
 /// The same for a file that fails a checksum, which a later read is unlikely to change.
 const DAMAGED_TIMEOUT_FACTOR: i64 = 3;
@@ -40,12 +42,10 @@ pub(crate) struct Context {
     pub now: Now,
     pub clock: Clock,
     pub record: Record,
-    /// The highest version of the disk that this process has made durable and may publish.
+    /// The highest version of the disk that this process has made durable in its record.
     pub saved_disk_version: u64,
-    /// The version of this process's last successful save, published or not.
-    pub durable_disk_version: u64,
-    /// `None` after the first directive.
-    pub unchecked_start: Option<UncheckedStart>,
+    pub versions: Versions,
+    pub witnesses: Witnesses,
     /// The latest directive that this process has applied.
     pub directive: Option<RelayDirective>,
     pub files: Files,
@@ -96,8 +96,8 @@ impl Context {
             clock: Clock::new(now),
             record,
             saved_disk_version: 0,
-            durable_disk_version: 0,
-            unchecked_start: None,
+            versions: Versions::default(),
+            witnesses: Witnesses::default(),
             directive: None,
             files: Files::default(),
             receipts: Receipts::default(),
@@ -152,7 +152,9 @@ impl Context {
             .check_upload(&self.settings, epoch, now.unix_ms)?;
         self.check_capacity(now)?;
         let mut successors = self.peers.successors().iter();
-        let has_peer = successors.any(|&index| self.peers[index].accepts_new_files(epoch));
+        let has_peer = successors.any(|&index| {
+            self.peers[index].accepts_new_files(epoch) && self.peers[index].is_witnessed()
+        });
         has_peer.then_some(()).ok_or(Refusal::NoPeer)
     }
 
@@ -164,13 +166,19 @@ impl Context {
         if self.is_full() {
             return Err(Refusal::Full);
         }
+        if !self.versions.is_witnessed(now.monotonic_ms as i64) {
+            return Err(Refusal::NoWitness);
+        }
         let successors = self
             .peers
             .successors()
             .iter()
             .map(|&index| &self.peers[index]);
         let usable_successors = successors.filter(|peer| {
-            peer.is_reachable() && peer.status.has_space && !peer.status.accepted_epochs.is_empty()
+            peer.is_reachable()
+                && peer.is_witnessed()
+                && peer.status.has_space
+                && !peer.status.accepted_epochs.is_empty()
         });
         usable_successors.clone().next().ok_or(Refusal::NoPeer)?;
         // Two relays with fast disks can confirm uploads without this one.
@@ -282,6 +290,9 @@ impl Context {
         let timeout_factor = match error {
             ReadError::Unreadable(error) => {
                 self.disk.record_error(error, now_ms);
+                if !self.record.get_epoch(id.epoch).is_draining() {
+                    return;
+                }
                 UNREADABLE_TIMEOUT_FACTOR
             }
             _ => DAMAGED_TIMEOUT_FACTOR,
@@ -312,10 +323,10 @@ impl Context {
         (self.record.former_disk_ids).truncate(MAX_FORMER_DISK_COUNT);
         (self.record.disk.disk_id, self.instance_id) = self.rng.random();
         (self.record.is_synchronized, self.record.membership) = (false, None);
-        self.record.outage_ids.clear();
-        self.record.unwitnessed_versions.clear();
-        self.record.unrestored_peers.clear();
-        self.unchecked_start = None;
+        let witnesses = &mut self.record.witnesses;
+        (witnesses.replica_key, witnesses.copied_version) = (self.rng.random(), None);
+        self.versions.discard_versions();
+        self.witnesses.discard_verdicts();
     }
 
     pub fn fork_rng(&mut self) -> StdRng {

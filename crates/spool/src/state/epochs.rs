@@ -8,8 +8,6 @@ use asterism_envelope::{
     RelayRole,
 };
 use asterism_protocol::{Epoch, EpochSchedule, Schedule};
-use rand::RngExt;
-use rand::rngs::StdRng;
 
 use crate::data::record::{EpochRecord, Membership, Record};
 use crate::{Refusal, SpoolSettings};
@@ -86,7 +84,7 @@ impl Record {
         }
     }
 
-    pub fn apply_directive(&mut self, directive: RelayDirective, rng: &mut StdRng) {
+    pub fn apply_directive(&mut self, directive: RelayDirective, is_verified: bool) {
         self.cluster_id = directive.cluster_id.or(self.cluster_id);
         for (epoch, record) in &mut self.epochs {
             record.cluster_state = None;
@@ -98,23 +96,10 @@ impl Record {
             record.cluster_state = Some(state);
             record.is_closed |= state == RelayEpochState::Closed;
             // A new or restored disk may have forgotten its refusal.
-            record.is_refused |= record.is_draining() && !self.is_synchronized;
+            record.is_refused |= record.is_draining() && !(self.is_synchronized && is_verified);
         }
         for epoch in directive.incomplete_epochs {
             self.epochs.entry(epoch).or_default().is_incomplete = true;
-        }
-        self.outage_ids.retain(|name, _| {
-            directive.peers.contains(name)
-                || directive.outage_ids.contains_key(name)
-                || directive.removed_peers.contains(name)
-        });
-        // It takes no further copies from these, as in an outage that never ends.
-        for name in directive
-            .removed_peers
-            .into_iter()
-            .filter(|_| self.is_synchronized)
-        {
-            self.outage_ids.entry(name).or_insert_with(|| rng.random());
         }
         self.peer_disks
             .retain(|name, _| directive.peers.contains(name));
@@ -124,7 +109,7 @@ impl Record {
             role: directive.role,
             successors: directive.successors,
             peers: directive.peers,
-            outage_ids: directive.outage_ids,
+            outage_ids: Default::default(),
         });
     }
 

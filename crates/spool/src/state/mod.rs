@@ -12,12 +12,14 @@ pub(crate) mod merge;
 pub(crate) mod peers;
 mod poll_lists;
 mod polls;
+mod quorums;
 pub(crate) mod receipts;
 mod report;
 pub(crate) mod shared_commits;
 mod sources;
 mod startup;
 mod verification;
+pub(crate) mod versions;
 mod witnesses;
 
 use asterism_envelope::{RelayDirective, RelayRole};
@@ -64,9 +66,9 @@ impl SpoolState {
         now: Now,
     ) -> Result<Self, StorageError> {
         assert!(settings.segment_size_bytes <= SpoolSettings::MAX_SEGMENT_SIZE_BYTES);
-        let context = startup::load_context(settings, disk, seed, now)?;
+        let (context, checkpoint) = startup::load_context(settings, disk, seed, now)?;
         Ok(Self {
-            checkpoint: checkpoint::Checkpoint::new(&context.record),
+            checkpoint,
             verifier: verification::Verifier::new(&context.files),
             context,
             lookup: Default::default(),
@@ -113,6 +115,13 @@ impl SpoolState {
             Event::DeliveryResponse { id, result } => {
                 self.sender.handle_response(context, id, result)
             }
+            Event::WitnessResponse { id, verdict } => {
+                witnesses::handle_verdict(context, &self.checkpoint.saved_record, id, verdict);
+                // The first uploads wait for the first set.
+                if context.record.witnesses.sets.is_empty() && witnesses::update_sets(context) {
+                    self.checkpoint.start_save(context);
+                }
+            }
             Event::JobCompleted(job) => {
                 context.disk.finish_job(job.id, context.now_ms());
                 self.finish_job(job.output);
@@ -121,6 +130,7 @@ impl SpoolState {
         if self.context.now_ms() >= self.next_tick_ms {
             self.handle_tick();
         }
+        versions::advance_versions(&mut self.context, &self.checkpoint);
         self.replication.advance_commits(&mut self.context);
     }
 
@@ -150,7 +160,8 @@ impl SpoolState {
     /// Returns the monotonic time at which [`Event::Timeout`] is due.
     pub fn get_timeout_ms(&self) -> u64 {
         let intake_ms = self.replication.find_timeout_ms(self.context.now_ms());
-        self.next_tick_ms.min(intake_ms.unwrap_or(i64::MAX)) as u64
+        let times_ms = [intake_ms, self.context.versions.find_timeout_ms()];
+        (times_ms.into_iter().flatten()).fold(self.next_tick_ms, i64::min) as u64
     }
 
     /// Does all work whose cost grows with the number of files.
@@ -190,7 +201,9 @@ impl SpoolState {
         shared_commits::advance_logs(context);
         self.lookup.handle_tick(context, &mut self.replication);
         self.replication.expire_requests(context);
-        witnesses::check_witnesses(context);
+        versions::expire_entries(context, &self.checkpoint);
+        witnesses::verify_disk(context);
+        witnesses::update_sets(context);
         cleanup::discard_finished_files(context);
         schedule::update_windows(context);
         // A joining relay does not know yet which peers share its files.
@@ -285,20 +298,14 @@ impl SpoolState {
             return;
         }
         let idle_times_ms = std::mem::take(&mut directive.peer_idle_ms);
-        let intact_disk_ids = std::mem::take(&mut directive.intact_peer_disk_ids);
+        let witness_directive = directive.witnesses.take();
         context.lease = Some(ClusterLease::renew(
             context.lease,
             &context.settings,
             requested_ms,
             now_ms,
         ));
-        let (known_disk, checked_version) = (directive.disk, directive.checked_disk_version);
-        if known_disk.is_some_and(|disk| disk.disk_id == context.record.disk.disk_id)
-            && checked_version.max(directive.committed_disk_version)
-                > context.record.checked_version
-        {
-            context.handle_old_copy();
-        }
+        let known_disk = directive.disk;
         context.check_disk_version(known_disk);
         let is_own_disk = known_disk.is_none_or(|disk| disk.disk_id == context.record.disk.disk_id);
         let is_outdated = (context.record.membership.as_ref())
@@ -306,13 +313,16 @@ impl SpoolState {
         if is_own_disk && !is_outdated {
             self.lookup.set_relays(context, &directive.relays);
             context.directive = Some(directive.clone());
-            context.record.apply_directive(directive, &mut context.rng);
+            context
+                .record
+                .apply_directive(directive, context.witnesses.is_verified);
         }
         if let Some(membership) = &context.record.membership {
             context.peers.apply_membership(membership, now_ms);
         }
-        witnesses::handle_directive(context, known_disk, checked_version);
-        witnesses::adopt_unknown_disks(context, intact_disk_ids);
+        if let Some(directive) = witness_directive {
+            witnesses::handle_directive(context, directive, !is_outdated);
+        }
         for (name, idle_ms) in idle_times_ms {
             context.peers.record_activity(
                 &context.settings,
@@ -385,6 +395,11 @@ impl SpoolState {
                 let count = context.files.find_envelope_count(id, size_bytes);
                 Ok(Some(encode_message(&count)))
             }
+            Operation::AwaitWitnesses(prefix) => {
+                versions::add_waiter(context, id, prefix);
+                Ok(None)
+            }
+            Operation::RecordCommit(_) => Ok(Some(encode_message(&()))),
             Operation::Release(prefixes) => {
                 for prefix in prefixes {
                     context.files.release_prefix(prefix, now_ms);
@@ -457,6 +472,7 @@ impl SpoolState {
                 (self.lookup).finish_save(context, &mut self.replication, result)
             }
             Output::RecordSaved(result) => self.checkpoint.finish_save(context, result),
+            Output::VersionSaved(result) => versions::finish_save(context, result),
         }
     }
 }

@@ -5,7 +5,7 @@ use asterism_protocol::Epoch;
 
 use crate::SpoolSettings;
 use crate::data::record::Membership;
-use crate::message::{CommitNotice, FingerprintStatus, PeerStatus, PollExtension, PollResponse};
+use crate::message::{FingerprintStatus, PeerStatus, PollExtension, PollResponse, WitnessStatus};
 
 /// The index of this relay's own name.
 pub(crate) const OWN_INDEX: usize = 0;
@@ -43,10 +43,12 @@ pub(crate) struct Peer {
     pub ready_ms: Option<i64>,
     /// The last value of [`PollResponse::replicated_instance_id`] that was present.
     pub replicated_instance_id: Option<u64>,
-    pub is_notice_in_flight: bool,
-    pub unsent_notice: Option<CommitNotice>,
-    /// The last one that it has sent.
-    pub received_notice: Option<CommitNotice>,
+    /// The same, from an answer in which its own disk was verified and synchronized.
+    pub intact_instance_id: Option<u64>,
+    /// From its last answer. `None` for a release without witnesses.
+    pub witness_status: Option<WitnessStatus>,
+    /// A rollback of its disk to before this time would show.
+    pub witnessed_ms: i64,
 }
 
 impl Peer {
@@ -57,6 +59,11 @@ impl Peer {
     /// Returns `None` unless its last answer shows that it sends and takes the fingerprints of commits.
     pub fn get_fingerprint_status(&self) -> Option<&FingerprintStatus> {
         self.extension.as_ref()?.fingerprints.as_ref()
+    }
+
+    /// Returns whether a receipt can follow a copy on it soon.
+    pub fn is_witnessed(&self) -> bool {
+        (self.witness_status).is_none_or(|status| status.lag_ms.is_some())
     }
 
     pub fn accepts_epoch(&self, epoch: Epoch) -> bool {
@@ -74,6 +81,13 @@ impl Peer {
         self.replicated_instance_id = response
             .replicated_instance_id
             .or(self.replicated_instance_id);
+        self.witness_status = self.extension.as_ref().and_then(|each| each.witness_status);
+        if (self.witness_status).is_some_and(|each| each.is_verified && each.is_synchronized) {
+            self.intact_instance_id = response.replicated_instance_id.or(self.intact_instance_id);
+        }
+        if let Some(lag_ms) = self.witness_status.map_or(Some(0), |status| status.lag_ms) {
+            self.witnessed_ms = sent_ms - i64::from(lag_ms);
+        }
         (self.status, self.answered_ms) = (response.status, sent_ms);
     }
 }

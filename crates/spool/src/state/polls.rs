@@ -12,9 +12,8 @@ use super::{shared_commits, witnesses};
 use crate::data::{FileId, FilePrefix};
 use crate::message::{
     FileChanges, FileStatus, ListChanges, NEEDS_LIST, Operation, PeerStatus, PollExtension,
-    PollResponse, decode_poll_response, encode_poll_response,
+    PollResponse, WitnessStatus, decode_poll_response, encode_poll_response,
 };
-use crate::replication::notices;
 
 #[derive(Default)]
 pub(super) struct Polls {
@@ -119,7 +118,7 @@ impl Polls {
         let peer = &mut context.peers[peer_index];
         peer.next_poll_ms = Some(sent_ms + context.settings.get_poll_interval_ms());
         peer.is_responsive = Some(answer.is_some());
-        let Some((response, notices, mut extension)) = answer else {
+        let Some((response, mut extension)) = answer else {
             return;
         };
         for (file, &status) in files.iter_mut().zip(&response.files) {
@@ -133,7 +132,6 @@ impl Polls {
         }
         context.peers[peer_index].extension = extension;
         apply_response(context, peer_index, sent_ms, files, response);
-        notices::check_notices(context, &notices);
         shared_commits::handle_poll_answer(context, peer_index);
     }
 }
@@ -145,16 +143,19 @@ fn encode_answer(
     list_changes: Option<ListChanges>,
     confirmation_ms: Option<u32>,
 ) -> Bytes {
-    let neighbors = context.peers.iterate_neighbors();
-    let notices = Vec::from_iter(neighbors.filter_map(|peer| peer.received_notice));
     let extension = PollExtension {
         confirmation_ms,
         unix_ms: context.now.unix_ms,
         list_changes,
         cluster_id: context.record.cluster_id,
         fingerprints: Some(shared_commits::create_status(context, sender_index)),
+        witness_status: Some(WitnessStatus {
+            is_verified: context.witnesses.is_verified,
+            is_synchronized: context.record.is_synchronized,
+            lag_ms: context.versions.measure_lag_ms(context.now_ms()),
+        }),
     };
-    encode_poll_response(response, &notices, &extension)
+    encode_poll_response(response, &extension)
 }
 
 /// Gives `files` their current statuses, and returns those that have changed, with their indexes.
@@ -204,9 +205,12 @@ fn create_response(
         },
         replicated_instance_id: sender
             .filter(|peer| {
+                // If a peer that has lost data counted as restored, the cluster would see this relay's
+                // rollback as a separate, harmless loss.
+                let has_no_loss = peer.witness_status.is_some_and(|each| each.is_synchronized);
                 is_ready
                     && is_disk_checked(context)
-                    && !witnesses::delays_restoration(context, peer)
+                    && (context.witnesses.is_verified || has_no_loss)
                     && peer.ready_ms.is_some_and(has_copies)
             })
             .map(|peer| peer.status.instance_id),
@@ -251,10 +255,14 @@ fn apply_response(
         );
         context.files.release_inputs(id, now_ms);
     }
-    witnesses::handle_response(context, peer_index, &response);
+    let (name, peer_disk) = (&context.peers[peer_index].name, response.status.disk);
+    if !(context.record.peer_disks.get(name)).is_some_and(|disk| disk.is_after(peer_disk)) {
+        context.record.peer_disks.insert(name.clone(), peer_disk);
+    }
     let own_disk = response.sender_disk;
     context.peers[peer_index].record_answer(response, sent_ms, now_ms);
     context.check_disk_version(own_disk);
+    witnesses::verify_disk(context);
 }
 
 /// Returns whether the peers can rely on this relay's answers about its files.
@@ -271,5 +279,5 @@ pub(super) fn is_disk_checked(context: &Context) -> bool {
     let mut neighbors = context.peers.iterate_neighbors();
     let has_answers =
         context.record.membership.is_some() && neighbors.all(|peer| peer.is_responsive.is_some());
-    (context.record.is_synchronized || has_answers) && !witnesses::lacks_witness(context)
+    has_answers || (context.record.is_synchronized && context.witnesses.is_verified)
 }

@@ -4,12 +4,11 @@ use std::collections::BTreeSet;
 
 use asterism_envelope::{Receipt, RelayRole, RelaySync, SpoolReport};
 use asterism_protocol::Epoch;
-use rand::RngExt;
 
 use super::files::File;
 use super::lease::Ownership;
 use super::peers::{OWN_INDEX, Peer, Peers};
-use super::{SpoolState, polls, witnesses};
+use super::{SpoolState, polls};
 use crate::data::record::EpochRecord;
 use crate::message::FileStatus;
 use crate::{Now, Refusal};
@@ -59,6 +58,8 @@ pub(super) struct Summary {
     /// The indexes of the peers, and since when they have been the same.
     peer_indexes: Vec<usize>,
     peers_changed_ms: i64,
+    /// Since when every neighbor has said that it has restored its copies.
+    restored_ms: Option<i64>,
 }
 
 impl SpoolState {
@@ -100,7 +101,6 @@ impl SpoolState {
             spool: self.create_report(now),
             directive_version: membership.map_or(0, |membership| membership.version),
             directive_peers: Vec::from_iter(membership.iter().flat_map(|each| each.peers.clone())),
-            checked_disk_version: self.checkpoint.get_checked_version(),
             unused_peers: self.list_unused_peers(),
             cluster: self.context.record.describe_cluster(),
             ..RelaySync::default()
@@ -110,8 +110,9 @@ impl SpoolState {
     /// The directive must be durable, or a restart would send copies to these peers again.
     fn list_unused_peers(&self) -> BTreeSet<String> {
         let (context, saved_record) = (&self.context, &self.checkpoint.saved_record);
-        let is_settled =
-            context.record.is_synchronized && context.record.membership == saved_record.membership;
+        let is_settled = context.record.is_synchronized
+            && context.witnesses.is_verified
+            && context.record.membership == saved_record.membership;
         // Only an answer shows the copies that a peer outside a file's header holds.
         let is_unused = |index: usize| {
             (is_settled && context.peers[index].is_reachable())
@@ -135,10 +136,10 @@ impl SpoolState {
             disk_version: self.context.saved_disk_version,
             is_synchronized: saved_record.is_synchronized
                 && saved_record.disk.disk_id == record.disk.disk_id,
-            outage_ids: saved_record.outage_ids.clone(),
+            outage_ids: Default::default(),
             drained_epochs: self.select_epochs(|epoch, record| {
                 record.is_draining()
-                    && !witnesses::may_lack_copies(&self.context, |other| other == epoch)
+                    && self.context.witnesses.is_verified
                     && (record.is_refused || record.is_closed)
                     && record == saved_record.get_epoch(epoch)
                     && !has_envelopes(epoch, record)
@@ -151,7 +152,7 @@ impl SpoolState {
             lost_epochs: self.list_lost_epochs(),
             is_removed: matches!(record.get_role(), RelayRole::Leaving | RelayRole::Removed),
             has_handed_over: self.context.has_handed_over_files()
-                && !witnesses::may_lack_copies(&self.context, |_| true)
+                && self.context.witnesses.is_verified
                 && self.context.receipts.stored_epochs.is_empty(),
             copy_holders: self.find_copy_holders(),
             is_forwarding: self.context.is_forwarding,
@@ -198,23 +199,19 @@ impl SpoolState {
     }
 
     pub(super) fn update_summary(&mut self) {
-        self.update_outage_ids();
         let (now_ms, context) = (self.context.now_ms(), &mut self.context);
-        let has_same_outage = |name: &str| {
-            let membership = context.record.membership.as_ref();
-            let committed_id = membership.and_then(|membership| membership.outage_ids.get(name));
-            committed_id.is_some() && committed_id == context.record.outage_ids.get(name)
-        };
         let has_replicated = |peer: &Peer| peer.replicated_instance_id == Some(context.instance_id);
         let mut pending_peers = context
             .peers
             .iterate_neighbors()
-            .filter(|peer| !has_replicated(peer) && !has_same_outage(&peer.name))
+            .filter(|peer| !has_replicated(peer))
             .peekable();
-        context.record.is_synchronized = context.record.is_synchronized
-            || (pending_peers.peek().is_none()
-                && polls::is_ready(context)
-                && !witnesses::lacks_witness(context));
+        let is_restored = pending_peers.peek().is_none() && polls::is_ready(context);
+        self.summary.restored_ms = is_restored.then(|| self.summary.restored_ms.unwrap_or(now_ms));
+        // The loss of the restored copies must show before a neighbor may lose its own unnoticed.
+        context.record.is_synchronized |= (self.summary.restored_ms).is_some_and(|time_ms| {
+            context.versions.covers_time(time_ms) || context.files.iter().next().is_none()
+        });
         let directive = context.directive.as_ref();
         self.summary.is_caught_up = pending_peers.all(|peer| peer.is_responsive == Some(false))
             && (context.record.is_synchronized
@@ -244,33 +241,12 @@ impl SpoolState {
         }
     }
 
-    fn update_outage_ids(&mut self) {
-        let (now_ms, context) = (self.context.now_ms(), &mut self.context);
-        if !context.record.is_synchronized {
-            return;
-        }
-        let outage_ids = &mut context.record.outage_ids;
-        for peer in context.peers.iterate_neighbors() {
-            // A peer that answers no poll may still send copies.
-            let is_idle = now_ms - peer.requested_ms >= 3 * context.settings.get_poll_interval_ms();
-            if peer.is_responsive != Some(false) || !is_idle {
-                outage_ids.remove(&peer.name);
-            } else if !outage_ids.contains_key(&peer.name) {
-                let outage_id = context.rng.random();
-                outage_ids.insert(peer.name.clone(), outage_id);
-                if let Some(start) = &mut context.unchecked_start {
-                    start.known_outage_ids.insert(outage_id);
-                }
-            }
-        }
-    }
-
-    /// A disk that no directive has checked may be a snapshot that lacks copies of a removed relay.
+    /// A disk that is not verified may be a snapshot that lacks copies of a removed relay.
     fn find_copy_holders(&self) -> Option<BTreeSet<String>> {
         let (peers, mut files) = (&self.context.peers, self.context.files.iter());
         let is_replicated = polls::is_ready(&self.context)
-            && self.context.unchecked_start.is_none()
-            && !witnesses::lacks_witness(&self.context)
+            && self.context.witnesses.is_verified
+            && self.context.directive.is_some()
             && self.summary.peer_indexes == peers.neighbors()
             && !files.any(|(id, file)| {
                 file.stored_ms <= self.summary.peers_changed_ms && self.context.needs_copy(id, file)

@@ -3,13 +3,18 @@
 use std::collections::BTreeMap;
 
 use asterism_storage::{Disk, StorageError};
+use rand::RngExt;
 
+use super::checkpoint::Checkpoint;
 use super::context::Context;
 use super::files::{FileState, UNKNOWN_ENVELOPE_COUNT};
 use super::receipts::Receipts;
+use super::versions::Versions;
+use super::witnesses::Witnesses;
 use crate::data::directory::{FailedFiles, erase_path, load_files, overwrite_key, parse_file_id};
 use crate::data::journal::{Tail, read_envelope_count};
-use crate::data::record::{Origin, Record};
+use crate::data::record::{Origin, Progress, Record};
+use crate::data::version::SavedVersion;
 use crate::data::{FileId, FilePrefix, Layout, Pool};
 use crate::window::Window;
 use crate::{Now, SpoolSettings};
@@ -24,15 +29,17 @@ pub(super) fn load_context(
     disk: &dyn Disk,
     seed: [u8; 32],
     now: Now,
-) -> Result<Context, StorageError> {
+) -> Result<(Context, Checkpoint), StorageError> {
     let (mut record, mut progress) = Record::load(disk)?;
     let is_new_disk = record == Record::default();
     if is_new_disk {
         record.import_losses(disk)?;
     }
-    (record.first_erasure_version).get_or_insert(record.disk.version + 1);
+    let (version, slot) = SavedVersion::load(disk)?;
     let mut context = Context::new(settings, record, seed, now);
     let (now_ms, mut has_torn_tail) = (context.now_ms(), false);
+    context.versions = Versions::new(version.version.max(progress.version), slot);
+    context.witnesses = Witnesses::new(&context.record, version.version, now_ms);
     context.receipts = Receipts::load(disk, now);
     for &epoch in &context.receipts.stored_epochs {
         context.record.epochs.entry(epoch).or_default();
@@ -93,7 +100,17 @@ pub(super) fn load_context(
             .and_then(|id| add_replaceable_file(id, Some(UNKNOWN_ENVELOPE_COUNT)))
             .is_none()
     });
-    unreadable_ids.retain(|&id| add_replaceable_file(id, None).is_none());
+    // No receipt is for a later envelope than the last version lists.
+    let find_listed_count = |id| {
+        Some(
+            version
+                .journals
+                .iter()
+                .find(|each| each.id == id)?
+                .envelope_count,
+        )
+    };
+    unreadable_ids.retain(|&id| add_replaceable_file(id, find_listed_count(id)).is_none());
     for &id in &unreadable_ids {
         add_unreadable_file(&mut context, id, FileState::Damaged, UNKNOWN_ENVELOPE_COUNT);
     }
@@ -118,7 +135,9 @@ pub(super) fn load_context(
     let is_same_origin = origins.is_some_and(|(old, new)| new.is_same_as(old, disk));
     let is_other_directory = origins.is_some_and(|(old, new)| old.anchor_inode != new.anchor_inode);
     record.origin = origin.or(record.origin.take());
-    let is_missing_files = progress.stored.iter().any(|saved| {
+    let is_version_later = progress.is_listed && version.version > progress.version;
+    let recent_journals = version.journals.iter().filter(|_| is_version_later);
+    let is_missing_files = progress.stored.iter().chain(recent_journals).any(|saved| {
         let saved_bytes = (saved_files.get(&saved.id)).and_then(|(_, own)| own.journal_bytes);
         (context.files.get(saved.id)).is_none_or(|file| {
             file.envelope_count < saved.envelope_count
@@ -128,35 +147,39 @@ pub(super) fn load_context(
     if is_missing_files {
         tracing::error!("spool files are missing or truncated; the peers' copies replace them");
     }
+    // The witnesses show whether a copy is current, and the lists whether it is whole.
+    let is_copy = is_other_directory || Record::is_copied(disk);
     let has_lost_files = is_new_disk
-        || is_other_directory
-        || Record::is_copied(disk)
+        || (is_copy && (record.witnesses.sets.is_empty() || !progress.is_listed))
+        || version.record_version > progress.version
         || is_missing_files
         || !damaged_paths.is_empty()
         || !unreadable_ids.is_empty();
-    let known_outage_ids = super::witnesses::list_outage_ids(record);
-    if has_torn_tail {
-        // They no longer match the cluster's, but still show which neighbors are no witnesses.
-        (record.outage_ids.values_mut()).for_each(|id| *id = id.wrapping_add(1));
+    if is_copy {
+        record.witnesses.copied_version = Some(version.version);
     }
+    if record.witnesses.sets.is_empty() {
+        record.witnesses.replica_key = context.rng.random();
+    }
+    (record.witnesses.history).record_start(version.version, context.rng.random());
+    // A snapshot may have an outdated ring, and may admit an epoch that has closed since.
     if has_torn_tail || !is_same_origin {
-        (record.is_synchronized, record.membership) = (false, None);
+        record.membership = None;
     }
     if let Some(membership) = record.membership.as_ref().filter(|_| !has_lost_files) {
         context.peers.apply_membership(membership, now_ms);
     }
-    match has_lost_files {
-        true => context.replace_disk_id(),
-        false => super::witnesses::record_start(&mut context, known_outage_ids),
+    if has_lost_files {
+        context.replace_disk_id();
     }
 
     // A full disk must not stop the deliveries that free it. The damaged files stay until the new
     // `disk_id` is saved, so that no crash hides them. Their keys must not outlast their epochs.
-    let progress = context.files.create_progress(0, now_ms);
+    let progress = Progress {
+        version: context.versions.started_version,
+        ..context.files.create_progress(0, now_ms)
+    };
     let is_saved = context.record.save(disk, &progress).is_ok();
-    if is_saved {
-        context.durable_disk_version = context.record.disk.version;
-    }
     let destroy_key = if is_saved { erase_path } else { overwrite_key };
     for path in damaged_paths {
         tracing::error!(path = %path.display(), "a spool file is damaged; a peer's copy replaces it");
@@ -166,7 +189,8 @@ pub(super) fn load_context(
         }
     }
     context.disk.available_bytes = disk.get_available_bytes().unwrap_or(0);
-    Ok(context)
+    let checkpoint = Checkpoint::new(&context, is_saved);
+    Ok((context, checkpoint))
 }
 
 /// Returns whether the last processes have ended so early that this one may deliver nothing either.

@@ -96,11 +96,13 @@ impl Verifier {
             ..
         } = context.files[id];
         match result {
-            Ok(loaded) if loaded.envelope_count == envelope_count => {
+            // A version does not count the commits that follow it.
+            Ok(loaded) if loaded.envelope_count >= envelope_count => {
                 context.files.remove_file(id, context.now_ms());
                 let file = context.add_file(id, loaded.header, state);
                 (file.save_number, file.stored_ms) = (save_number, stored_ms);
-                (file.envelope_count, file.trimmed_count) = (envelope_count, loaded.trimmed_count);
+                (file.envelope_count, file.trimmed_count) =
+                    (loaded.envelope_count, loaded.trimmed_count);
                 file.released_count = file.released_count.max(loaded.trimmed_count);
                 // Another segment may have replaced them meanwhile.
                 file.inputs.clear();

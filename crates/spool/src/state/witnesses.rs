@@ -1,250 +1,313 @@
-//! Decides whether the disk counts as old when the only neighbor that could show it has lost its own.
+//! Reports the disk's versions to the witnesses, and decides from their verdicts whether it is current.
 //!
-//! Any start may be from a snapshot. If only one neighbor was running, it has the only copies of the
-//! later uploads. It stays in `Record::unwitnessed_versions` until it answers with the same disk, or
-//! until it or a collector knows the version of that start.
+//! Any start may be from a snapshot. So a relay vouches for nothing until its disk is *verified*: the
+//! witnesses have no version that it lacks, or intact neighbors have restored whatever it may have lost.
 //!
-//! A third server misses the uploads of a time without contact, so its version is no proof. The relay
-//! therefore does not drain the epochs of a start while a neighbor that may have such uploads is only down.
+//! The record names the witnesses that a start must ask. A snapshot may name an earlier set, so a change
+//! needs the quorums of both sets, until both have a version from after it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use asterism_envelope::DiskVersion;
-use asterism_protocol::Epoch;
+use asterism_envelope::WitnessDirective;
+use asterism_witness::{Verdict, VersionReport};
 
 use super::context::Context;
-use super::peers::Peer;
+use super::quorums::{Evidence, MAX_GROUP_SIZE, is_listed, iterate_groups};
+use super::versions;
 use crate::data::record::Record;
-use crate::message::PollResponse;
+use crate::{Action, WitnessId};
 
-const WITNESS_TIMEOUT_MS: i64 = 3000;
-/// A disk gets one version per second. A collector that knows only an earlier one had lost contact.
-const MAX_COLLECTOR_VERSION_LAG: u64 = 3;
+const CALL_TIMEOUT_MS: i64 = 2000;
+const MAX_CALLS_PER_WITNESS: usize = 4;
+/// The interval of the reports to a witness that fails, or is not in the set.
+const PROBE_INTERVAL_MS: i64 = 500;
+/// A silent replica leaves the set after this time, so that a start does not wait for it.
+const REPLICA_TIMEOUT_MS: i64 = 30_000;
+/// The same for a collector, while another one answers. It may have left `gateway_urls`.
+const NODE_TIMEOUT_MS: i64 = 600_000;
 
-/// A start that the first directive has yet to classify.
-pub(crate) struct UncheckedStart {
+#[derive(Default)]
+pub(crate) struct Witnesses {
+    /// Whether the disk has every confirmed upload that it has held under its ID, or the neighbors have.
+    pub is_verified: bool,
+    /// The version that the start has loaded.
+    loaded_version: u64,
+    start_ms: i64,
+    /// From the latest directive.
+    directive: Option<WitnessDirective>,
+    /// The collectors that have sent this process a directive, and the replicas.
+    contacts: BTreeMap<WitnessId, Contact>,
+    calls: BTreeMap<u64, Call>,
+    /// The first version whose durable record has the old and the new set.
+    change_version: Option<u64>,
+}
+
+#[derive(Default)]
+struct Contact {
+    stored_version: u64,
+    /// Whether it has known the disk since before the start. `None` until it has answered.
+    has_earlier_version: Option<bool>,
+    answered_ms: Option<i64>,
+    is_failing: bool,
+    next_probe_ms: i64,
+}
+
+struct Call {
+    witness: WitnessId,
     version: u64,
-    /// The known peers that have not answered with the same disk, or as witnesses.
-    pending_names: BTreeSet<String>,
-    peer_disks: BTreeMap<String, DiskVersion>,
-    /// The neighbors that ran until this start.
-    running_names: BTreeSet<String>,
-    /// The outage IDs that the disk had at the start, or has created since.
-    pub known_outage_ids: BTreeSet<u32>,
+    sent_ms: i64,
 }
 
-/// Lists the outage IDs in `record` and in its last directive.
-pub(crate) fn list_outage_ids(record: &Record) -> BTreeSet<u32> {
-    let memberships = record.membership.iter();
-    let committed_ids = memberships.flat_map(|membership| membership.outage_ids.values());
-    BTreeSet::from_iter(committed_ids.chain(record.outage_ids.values()).copied())
-}
-
-pub(crate) fn record_start(context: &mut Context, known_outage_ids: BTreeSet<u32>) {
-    let Context { record, peers, .. } = context;
-    let names = peers.iterate_neighbors().map(|peer| peer.name.clone());
-    let running_names =
-        BTreeSet::from_iter(names.filter(|name| !record.outage_ids.contains_key(name)));
-    for name in &running_names {
-        record.unrestored_peers.entry(name.clone()).or_default();
-    }
-    context.unchecked_start = Some(UncheckedStart {
-        running_names,
-        version: record.disk.version,
-        pending_names: record.peer_disks.keys().cloned().collect(),
-        peer_disks: record.peer_disks.clone(),
-        known_outage_ids,
-    });
-    require_witness(context, &context.record.outage_ids.clone());
-}
-
-/// Returns whether a neighbor may have the only copy of uploads that a rollback has removed here.
-/// `is_selected` selects their epochs.
-pub(crate) fn may_lack_copies(context: &Context, is_selected: impl Fn(Epoch) -> bool) -> bool {
-    let mut epochs = context.record.unrestored_peers.values().flatten();
-    context.unchecked_start.is_some() || epochs.any(|&epoch| is_selected(epoch))
-}
-
-/// The uploads that a rollback has removed precede the start, so its first directive has their epochs.
-fn record_unrestored_epochs(context: &mut Context) {
-    let (record, Some(start)) = (&mut context.record, &context.unchecked_start) else {
-        return;
-    };
-    let unwitnessed =
-        (record.unwitnessed_versions.iter()).filter(|&(_, &version)| version == start.version);
-    let unwitnessed_names = BTreeSet::from_iter(unwitnessed.map(|(name, _)| name));
-    for &name in &unwitnessed_names {
-        record.unrestored_peers.entry(name.clone()).or_default();
-    }
-    for (name, epochs) in &mut record.unrestored_peers {
-        // An earlier process may have stopped before its first directive.
-        if epochs.is_empty()
-            || start.running_names.contains(name)
-            || unwitnessed_names.contains(name)
-        {
-            epochs.extend(record.epochs.keys());
+impl Witnesses {
+    pub fn new(record: &Record, loaded_version: u64, start_ms: i64) -> Self {
+        let replicas = (record.witnesses.sets.iter().flatten())
+            .filter(|id| matches!(id, WitnessId::Replica(_)));
+        Self {
+            loaded_version,
+            start_ms,
+            contacts: (replicas.map(|id| (id.clone(), Contact::default()))).collect(),
+            ..Self::default()
         }
     }
-}
 
-/// Requires a witness of the start if exactly one neighbor is not in `outage_ids`.
-fn require_witness(context: &mut Context, outage_ids: &BTreeMap<String, u32>) {
-    let Context { record, peers, .. } = context;
-    let names = peers.iterate_neighbors().map(|peer| &peer.name);
-    let mut names = names.filter(|&name| !outage_ids.contains_key(name));
-    if let (Some(start), Some(name), None) = (&context.unchecked_start, names.next(), names.next())
-    {
-        // Among several neighbors, an unknown one may only have joined recently.
-        let is_only_neighbor_unknown = !record.is_synchronized
-            && peers.neighbors().len() == 1
-            && !record.peer_disks.contains_key(name);
-        if start.pending_names.contains(name) || is_only_neighbor_unknown {
-            (record.unwitnessed_versions.entry(name.clone())).or_insert(start.version);
-        }
+    /// A new disk ID declares that anything may be lost, so it needs no verification.
+    pub fn discard_verdicts(&mut self) {
+        (self.is_verified, self.change_version) = (true, None);
+        self.calls.clear();
+        (self.contacts.values_mut()).for_each(|contact| contact.stored_version = 0);
     }
 }
 
-/// Applies a directive whose membership is in the record, and whose collector has seen `known_disk`
-/// and saved `checked_version`.
-pub(crate) fn handle_directive(
+/// Applies the part of a directive of the spool's own cluster. An outdated one only shows its sender.
+pub(super) fn handle_directive(
     context: &mut Context,
-    known_disk: Option<DiskVersion>,
-    checked_version: u64,
+    directive: WitnessDirective,
+    is_latest: bool,
 ) {
-    let Some(membership) = context.record.membership.clone() else {
+    let witnesses = &mut context.witnesses;
+    let sender = WitnessId::Node(directive.node_id);
+    witnesses.contacts.entry(sender).or_default();
+    if !is_latest || witnesses.directive.as_ref() == Some(&directive) {
+        return;
+    }
+    (witnesses.contacts).retain(|id, _| is_listed(&directive, id));
+    for url in directive.replica_urls.iter().take(2 * MAX_GROUP_SIZE) {
+        (witnesses.contacts.entry(WitnessId::Replica(url.clone()))).or_default();
+    }
+    (context.record.witnesses.replica_ca_certificate).clone_from(&directive.replica_ca_certificate);
+    witnesses.directive = Some(directive);
+}
+
+/// Sends the last saved version to each witness that is due.
+pub(super) fn send_reports(context: &mut Context) {
+    let (now_ms, version) = (context.now_ms(), context.versions.saved_version);
+    let Witnesses {
+        contacts, calls, ..
+    } = &mut context.witnesses;
+    for (_, call) in calls.extract_if(.., |_, call| now_ms - call.sent_ms >= CALL_TIMEOUT_MS) {
+        (contacts.entry(call.witness)).and_modify(|contact| contact.is_failing = true);
+    }
+    let mut due_ids = Vec::new();
+    for (id, contact) in contacts {
+        let call_count = calls.values().filter(|call| call.witness == *id).count();
+        let is_in_set = (context.record.witnesses.sets.iter()).any(|set| set.contains(id));
+        let has_news = is_in_set && !contact.is_failing && version > contact.stored_version;
+        if call_count < MAX_CALLS_PER_WITNESS && (has_news || now_ms >= contact.next_probe_ms) {
+            contact.next_probe_ms = now_ms + PROBE_INTERVAL_MS;
+            due_ids.push(id.clone());
+        }
+    }
+    for witness in due_ids {
+        send_report(context, witness, version);
+    }
+}
+
+fn send_report(context: &mut Context, witness: WitnessId, version: u64) {
+    let (id, record) = (context.allocate_action_id(), &context.record);
+    // A collector authenticates the relay, and must find the disk even if a snapshot predates its key.
+    let (key, ca_certificate) = match witness {
+        WitnessId::Node(_) => (u128::from(record.disk.disk_id).to_le_bytes(), None),
+        WitnessId::Replica(_) => (
+            record.witnesses.replica_key,
+            record.witnesses.replica_ca_certificate.clone(),
+        ),
+    };
+    let report = VersionReport {
+        key,
+        version,
+        history: record.witnesses.history.clone(),
+    };
+    let call = Call {
+        witness: witness.clone(),
+        version,
+        sent_ms: context.now_ms(),
+    };
+    context.witnesses.calls.insert(id, call);
+    context.actions.push_back(Action::CallWitness {
+        id,
+        witness,
+        ca_certificate,
+        report,
+    });
+}
+
+/// Applies the end of the call `id`. `saved_record` is the last durable one.
+pub(super) fn handle_verdict(
+    context: &mut Context,
+    saved_record: &Record,
+    id: u64,
+    verdict: Option<Verdict>,
+) {
+    let (now_ms, witnesses) = (context.now_ms(), &mut context.witnesses);
+    let Some(call) = witnesses.calls.remove(&id) else {
         return;
     };
-    // An unknown ID can be later than a snapshot, which an outdated `checked_version` does not show.
-    let has_unknown_outage = context.unchecked_start.as_ref().is_some_and(|start| {
-        (membership.outage_ids.values()).any(|id| !start.known_outage_ids.contains(id))
-    });
-    if has_unknown_outage || checked_version == 0 {
-        require_witness(context, &membership.outage_ids);
-    }
-    if !context.record.is_synchronized {
-        let mut outage_ids = context.record.outage_ids.clone();
-        outage_ids.retain(|_, _| membership.peers.len() > 1);
-        require_witness(context, &outage_ids);
-    }
-    record_unrestored_epochs(context);
-    context.unchecked_start = None;
-    (context.record.unrestored_peers).retain(|name, _| membership.peers.contains(name));
-    let disk_id = context.record.disk.disk_id;
-    let directive = context.directive.as_ref();
-    (context.record.unwitnessed_versions).retain(|name, &mut version| {
-        let disk = DiskVersion { disk_id, version };
-        // A neighbor that has left without force has delivered its files, or handed them over.
-        (membership.peers.contains(name)
-            || directive.is_none_or(|each| each.removed_peers.contains(name)))
-            && !is_witness(known_disk, disk, MAX_COLLECTOR_VERSION_LAG)
-    });
-}
-
-/// A required witness that this disk has never met counts as unchanged if it answers with its entry
-/// in `intact_disk_ids`, because that disk has every copy that they have shared.
-pub(crate) fn adopt_unknown_disks(context: &mut Context, intact_disk_ids: BTreeMap<String, u64>) {
-    let record = &mut context.record;
-    for (name, disk_id) in intact_disk_ids {
-        if record.unwitnessed_versions.contains_key(&name) {
-            (record.peer_disks.entry(name)).or_insert(DiskVersion {
-                disk_id,
-                version: 0,
-            });
+    let Some(contact) = witnesses.contacts.get_mut(&call.witness) else {
+        return;
+    };
+    contact.is_failing = verdict.is_none();
+    match verdict {
+        None => {}
+        Some(Verdict::Conflict) => context.handle_old_copy(),
+        Some(Verdict::Accepted { first_version }) => {
+            let last_version = context.record.witnesses.copied_version;
+            let last_version = last_version.unwrap_or(witnesses.loaded_version);
+            contact.has_earlier_version =
+                Some(first_version.is_some_and(|version| version <= last_version));
+            contact.stored_version = contact.stored_version.max(call.version);
+            contact.answered_ms = Some(now_ms);
+            update_quorum(context, saved_record);
+            verify_disk(context);
         }
     }
 }
 
-/// Applies what the neighbor at `peer_index` has answered about its own disk and this relay's.
-pub(crate) fn handle_response(context: &mut Context, peer_index: usize, response: &PollResponse) {
-    let (record, name) = (&mut context.record, &context.peers[peer_index].name);
-    let (disk_id, peer_disk) = (record.disk.disk_id, response.status.disk);
-    let known_disk = record.peer_disks.get(name).copied();
-    // By now this disk may have passed the version that the neighbor knows, so only its files can tell.
-    if response.replicated_instance_id == Some(context.instance_id) {
-        record.unrestored_peers.remove(name);
-    }
-    let is_confirmed = |version| {
-        known_disk.is_some_and(|disk| disk.disk_id == peer_disk.disk_id)
-            || is_witness(
-                response.sender_disk,
-                DiskVersion { disk_id, version },
-                u64::MAX,
-            )
-    };
-    (record.unwitnessed_versions).retain(|other, version| other != name || !is_confirmed(*version));
-    let mut is_pending = record.unwitnessed_versions.contains_key(name);
-    if let Some(start) = &mut context.unchecked_start {
-        if is_confirmed(start.version) {
-            start.pending_names.remove(name);
-        }
-        is_pending |= start.pending_names.contains(name);
-    }
-    // A further start must still see that a pending neighbor has another disk.
-    if !is_pending && !known_disk.is_some_and(|disk| disk.is_after(peer_disk)) {
-        record.peer_disks.insert(name.clone(), peer_disk);
+fn update_quorum(context: &mut Context, saved_record: &Record) {
+    let (witnesses, sets) = (&context.witnesses, &context.record.witnesses.sets);
+    let get_version = |id: &_| (witnesses.contacts.get(id)).map_or(0, |each| each.stored_version);
+    let saved_sets = &saved_record.witnesses.sets;
+    // A set whose witnesses are all removed can only be replaced.
+    let versions = sets.iter().chain(saved_sets).filter_map(|set| {
+        let groups = iterate_groups(set, witnesses.directive.as_ref());
+        (groups.map(|group| group.find_majority_version(get_version))).max()
+    });
+    let version = versions.min().filter(|_| !saved_sets.is_empty());
+    if let Some(version) = version.filter(|&each| each > context.versions.witnessed_version) {
+        versions::record_quorum(context, version);
     }
 }
 
-/// Whoever knows a version at most `max_lag` before `disk` would have seen a later one too.
-fn is_witness(known_disk: Option<DiskVersion>, disk: DiskVersion, max_lag: u64) -> bool {
-    let versions = disk.version.saturating_sub(max_lag).max(1)..=disk.version;
-    known_disk
-        .is_some_and(|known| known.disk_id == disk.disk_id && versions.contains(&known.version))
-}
-
-/// Returns false if a peer or a collector that learned `version` would then count as a witness.
-pub(crate) fn may_publish_version(context: &Context, version: u64) -> bool {
-    let start_versions = context.unchecked_start.iter().map(|start| &start.version);
-    (start_versions.chain(context.record.unwitnessed_versions.values()))
-        .all(|&unwitnessed_version| unwitnessed_version < version)
-}
-
-/// Returns true while a new version would replace the one by which a collector can be a witness. Any
-/// other neighbor that is reachable takes copies, so it needs new versions.
-pub(crate) fn awaits_collectors(context: &Context) -> bool {
-    let is_pending = |name| {
-        context.record.unwitnessed_versions.contains_key(name)
-            || (context.unchecked_start.iter()).any(|start| start.pending_names.contains(name))
-    };
-    let peers = &context.peers;
-    !have_collectors_answered(context)
-        && peers.iterate_neighbors().any(|peer| is_pending(&peer.name))
-        && (peers.iterate_neighbors()).all(|peer| is_pending(&peer.name) || !peer.is_reachable())
-}
-
-/// Returns whether `peer` has lost its disk, and no collector has checked this one since the start.
-/// If `peer` counted as restored by then, the cluster would see two separate losses.
-pub(crate) fn delays_restoration(context: &Context, peer: &Peer) -> bool {
-    let start = context.unchecked_start.as_ref();
-    (start.and_then(|start| start.peer_disks.get(&peer.name)))
-        .is_some_and(|disk| disk.disk_id != peer.status.disk.disk_id)
-}
-
-fn have_collectors_answered(context: &Context) -> bool {
-    (context.lease).is_some_and(|lease| lease.renewed_ms - lease.start_ms >= WITNESS_TIMEOUT_MS)
-}
-
-/// Returns whether the only neighbor that could witness a start has returned with another disk, or
-/// was removed by force.
-pub(crate) fn lacks_witness(context: &Context) -> bool {
-    let Context { record, peers, .. } = context;
-    let mut removed_names = context
-        .directive
-        .iter()
-        .flat_map(|each| &each.removed_peers);
-    removed_names.any(|name| record.unwitnessed_versions.contains_key(name))
-        || peers.iterate_neighbors().any(|peer| {
-            let known_id = record.peer_disks.get(&peer.name).map(|disk| disk.disk_id);
-            record.unwitnessed_versions.contains_key(&peer.name)
-                && peer.status.is_ready
-                && known_id != Some(peer.status.disk.disk_id)
-        })
-}
-
-/// Counts such a disk as old once every running collector has had the time to answer.
-pub(crate) fn check_witnesses(context: &mut Context) {
-    if lacks_witness(context) && have_collectors_answered(context) {
-        tracing::error!("no peer or collector can show that the spool is not an old copy");
+/// Verifies the disk if the answers of the witnesses or of the neighbors suffice.
+pub(super) fn verify_disk(context: &mut Context) {
+    if context.witnesses.is_verified {
+        return;
+    }
+    let evidence = weigh_verdicts(context);
+    if is_restored_by_neighbors(context) || evidence == Evidence::Complete {
+        (
+            context.witnesses.is_verified,
+            context.record.witnesses.copied_version,
+        ) = (true, None);
+    } else if evidence == Evidence::Lost && context.record.witnesses.copied_version.is_some() {
+        tracing::error!("the spool is a copy, and too few witnesses can show that it is current");
         context.replace_disk_id();
+    } else {
+        // Nothing suggests a rollback, and no further answer will come.
+        context.witnesses.is_verified = evidence == Evidence::Lost;
     }
+}
+
+fn weigh_verdicts(context: &Context) -> Evidence {
+    let (witnesses, sets) = (&context.witnesses, &context.record.witnesses.sets);
+    // A disk without a set has confirmed nothing since its upgrade, unless it is a snapshot from before.
+    let mut contacts = witnesses.contacts.iter();
+    if sets.is_empty()
+        && !contacts
+            .any(|(id, each)| matches!(id, WitnessId::Node(_)) && each.answered_ms.is_some())
+    {
+        return Evidence::Pending;
+    }
+    let groups = (sets.iter()).flat_map(|set| iterate_groups(set, witnesses.directive.as_ref()));
+    let evidence = groups
+        .map(|group| group.weigh_answers(|id| witnesses.contacts.get(id)?.has_earlier_version));
+    evidence.min().unwrap_or(Evidence::Lost)
+}
+
+/// Each upload has a second copy on a neighbor. Only a directive shows who those are.
+fn is_restored_by_neighbors(context: &Context) -> bool {
+    let mut neighbors = context.peers.iterate_neighbors();
+    (context.directive.as_ref()).is_some_and(|directive| directive.removed_peers.is_empty())
+        && !context.peers.neighbors().is_empty()
+        && neighbors.all(|peer| peer.intact_instance_id == Some(context.instance_id))
+}
+
+/// Notes whether `version`, whose save starts now, is the first that has a change of the set.
+pub(super) fn record_version_start(context: &mut Context, saved_record: &Record, version: u64) {
+    let sets = &context.record.witnesses.sets;
+    if sets.len() > 1 && *sets == saved_record.witnesses.sets {
+        context.witnesses.change_version.get_or_insert(version);
+    }
+}
+
+/// Ends or starts a change of the set. Returns whether the record has changed.
+pub(super) fn update_sets(context: &mut Context) -> bool {
+    // A witness that leaves the set is not asked again, so it must have nothing more to show.
+    if !context.witnesses.is_verified {
+        return false;
+    }
+    let (set, sets) = (
+        select_witnesses(context),
+        &mut context.record.witnesses.sets,
+    );
+    let witnessed_version = context.versions.witnessed_version;
+    let witnesses = &mut context.witnesses;
+    let is_removed = |set| {
+        iterate_groups(set, witnesses.directive.as_ref())
+            .next()
+            .is_none()
+    };
+    if set.is_empty() {
+        return false;
+    } else if sets.iter().all(is_removed) {
+        (*sets, witnesses.change_version) = (vec![set], None);
+    } else if (witnesses
+        .change_version
+        .take_if(|each| *each <= witnessed_version))
+    .is_some()
+    {
+        sets.remove(0);
+    } else if sets.len() == 1 && sets[0] != set {
+        sets.push(set);
+    } else {
+        return false;
+    }
+    true
+}
+
+/// Returns the set that the relay should have, or an empty one before a directive.
+fn select_witnesses(context: &Context) -> BTreeSet<WitnessId> {
+    let (witnesses, sets) = (&context.witnesses, &context.record.witnesses.sets);
+    let Some(directive) = &witnesses.directive else {
+        return BTreeSet::new();
+    };
+    let has_answered = |id: &WitnessId, timeout_ms| {
+        let answered_ms = witnesses.contacts.get(id).and_then(|each| each.answered_ms);
+        let is_in_set = sets.iter().any(|set| set.contains(id));
+        (answered_ms.or(is_in_set.then_some(witnesses.start_ms)))
+            .is_some_and(|time_ms| context.now_ms() - time_ms < timeout_ms)
+    };
+    let nodes = directive.node_ids.iter().copied().map(WitnessId::Node);
+    let node_timeout_ms = match nodes.clone().any(|id| has_answered(&id, CALL_TIMEOUT_MS)) {
+        true => NODE_TIMEOUT_MS,
+        false => i64::MAX,
+    };
+    let nodes = nodes.filter(|id| has_answered(id, node_timeout_ms));
+    let replicas = (directive.replica_urls.iter().cloned()).map(WitnessId::Replica);
+    let replicas = replicas.filter(|id| has_answered(id, REPLICA_TIMEOUT_MS));
+    let mut set = BTreeSet::from_iter(nodes.take(MAX_GROUP_SIZE));
+    // The first set has a collector, because a snapshot from before it cannot find the replicas' versions.
+    if !set.is_empty() {
+        set.extend(replicas.take(MAX_GROUP_SIZE));
+    }
+    set
 }

@@ -77,20 +77,23 @@ fn epoch_is_not_drained_while_an_envelope_or_a_copy_remains() {
 }
 
 #[test]
-fn neighbor_that_fails_during_a_restart_delays_only_the_epochs_of_that_time() {
-    let (mut world, later_epoch) = (World::start(), NEXT_EPOCH.next());
-    world.kill_relay(2);
-    world.restart_relay(0);
-    world.run_for(2 * TAKEOVER_MS);
-    world.epochs.insert(later_epoch, RelayEpochState::Open(KEY));
-    // The neighbor is known to be down at this start.
-    world.restart_relay(0);
-    world.run_until(CLOSE_MS + 2_000_000);
-    (world.epochs.values_mut()).for_each(|state| *state = RelayEpochState::Draining(KEY));
-    world.run_for(2000);
-    assert_eq!(world.get_report(0).drained_epochs, [later_epoch].into());
-    world.restart_relay(2);
-    world.wait_until(2 * TAKEOVER_MS, |world| is_drained(world, 0));
+fn restarted_relay_drains_nothing_until_its_witnesses_or_all_neighbors_have_answered() {
+    let repairs: [fn(&mut World); 2] = [
+        |world| world.relays[0].reaches_replica = true,
+        |world| world.broken_links.clear(),
+    ];
+    for repair in repairs {
+        let mut world = World::start();
+        world.isolate_relay(2);
+        world.run_until(CLOSE_MS);
+        world.relays[0].reaches_replica = false;
+        world.restart_relay(0);
+        announce_draining(&mut world);
+        world.run_for(DELAY_MS * 4);
+        assert!(!is_drained(&world, 0));
+        repair(&mut world);
+        world.wait_until(2 * TAKEOVER_MS, |world| is_drained(world, 0));
+    }
 }
 
 #[test]

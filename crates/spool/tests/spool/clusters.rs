@@ -59,7 +59,7 @@ fn peer_whose_new_disk_has_joined_another_cluster_gets_no_copy() {
 /// An old copy of the relay or of the nodes may share nothing else with the other side. But a neighbor
 /// may have joined another cluster, which must not take a spool with an ID for its own.
 #[test]
-fn relay_names_the_disk_id_of_each_move_and_without_a_cluster_id_those_of_its_neighbors() {
+fn relay_names_the_disk_id_of_each_loss_and_without_a_cluster_id_those_of_its_neighbors() {
     for has_cluster_id in [false, true] {
         let mut world = World::start();
         for index in (0..3).filter(|_| !has_cluster_id) {
@@ -72,7 +72,10 @@ fn relay_names_the_disk_id_of_each_move_and_without_a_cluster_id_those_of_its_ne
         for _ in 0..2 {
             expected.push(world.get_report(0).disk_id);
             expected.sort();
+            // Without its list of files, a copy counts as a lost disk at once.
             world.relays[0].disk.renew_inodes();
+            asterism_storage::Disk::remove_file(&world.relays[0].disk, "spool-listed".as_ref())
+                .unwrap();
             world.restart_relay(0);
             for duration_ms in [0, 2 * TAKEOVER_MS] {
                 world.run_for(duration_ms);

@@ -159,22 +159,19 @@ fn damage_is_a_loss_only_if_every_copy_is_damaged() {
 }
 
 #[test]
-fn booted_relay_skips_a_dead_peer_only_if_its_disk_has_the_committed_outage_id() {
-    for has_second_outage in [false, true] {
+fn booted_relay_needs_no_dead_peer_unless_its_disk_is_old() {
+    for is_snapshot in [false, true] {
         let mut world = World::start();
+        let snapshot = world.relays[1].disk.create_deep_copy();
+        world.send_uploads(0, 0..1);
         world.kill_relay(0);
-        world.run_for(TAKEOVER_MS);
-        world.relays[1].committed_outage_ids = world.get_report(1).outage_ids;
-        if has_second_outage {
-            world.restart_relay(0);
-            world.run_for(TAKEOVER_MS);
-            world.kill_relay(0);
-            world.run_for(TAKEOVER_MS);
+        if is_snapshot {
+            world.relays[1].disk = snapshot;
         }
         world.relays[1].disk.remount();
         world.restart_relay(1);
         world.run_for(TAKEOVER_MS);
-        assert_eq!(world.get_report(1).is_synchronized, !has_second_outage);
+        assert_eq!(world.get_report(1).is_synchronized, !is_snapshot);
     }
 }
 
@@ -231,7 +228,7 @@ fn journal_is_read_past_a_block_that_leaves_no_space_for_the_end_marker() {
 }
 
 #[test]
-fn incomplete_last_commit_is_a_loss_only_if_a_save_or_a_notice_has_counted_it() {
+fn incomplete_last_commit_is_a_loss_from_its_receipt_on() {
     type Damage = fn(&dyn asterism_storage::File) -> std::io::Result<()>;
     let damages: [Damage; 3] = [
         |file| file.set_size(4096),
@@ -255,7 +252,7 @@ fn incomplete_last_commit_is_a_loss_only_if_a_save_or_a_notice_has_counted_it() 
             world.restart_relay(index);
         }
         world.run_for(TAKEOVER_MS);
-        assert_eq!(world.has_double_loss, age_ms > 0 || has_third_relay);
+        assert!(world.has_double_loss, "age_ms={age_ms}");
     }
 }
 
@@ -412,20 +409,16 @@ fn failed_erasures_are_not_taken_for_lost_files() {
     }
 }
 
-/// The cluster would otherwise take the disk for an old copy, and drop its outage IDs for good.
+/// The cluster would otherwise take the disk for an old copy.
 #[test]
 fn first_report_after_a_restart_has_the_saved_state() {
     let mut world = World::start();
     world.kill_relay(0);
     world.run_for(2 * TAKEOVER_MS);
-    let expected_ids = world.get_report(1).outage_ids;
-    assert_eq!(expected_ids.len(), 1);
+    let disk_id = world.get_report(1).disk_id;
     world.restart_relay(1);
     let report = world.get_report(1);
-    assert_eq!(
-        (report.is_synchronized, report.outage_ids),
-        (true, expected_ids)
-    );
+    assert_eq!((report.is_synchronized, report.disk_id), (true, disk_id));
 }
 
 #[test]
@@ -627,7 +620,7 @@ fn roll_back_last_upload(
 }
 
 #[test]
-fn third_relay_shows_the_loss_of_the_last_writes() {
+fn witnesses_show_the_loss_of_the_last_writes() {
     for (old_index, is_other_empty) in [(0, true), (1, true), (0, false)] {
         for delay_ms in (0..3000).step_by(300) {
             // The snapshot lacks the journal, or only its last commit.
@@ -647,7 +640,7 @@ fn third_relay_shows_the_loss_of_the_last_writes() {
 }
 
 #[test]
-fn other_neighbor_shows_the_loss_of_the_last_writes_while_the_third_relay_is_cut_off() {
+fn witnesses_show_the_loss_of_the_last_writes_while_the_third_relay_is_cut_off() {
     for partition_ms in [1600, 5000] {
         for delay_ms in [50, 300, 600] {
             let mut world = World::start_with(1, 4, create_settings());
@@ -661,8 +654,7 @@ fn other_neighbor_shows_the_loss_of_the_last_writes_while_the_third_relay_is_cut
 }
 
 #[test]
-#[should_panic(expected = "an upload is lost without a mark")]
-fn known_issue_loss_of_the_last_writes_beside_an_empty_disk_is_not_marked() {
+fn loss_of_the_last_writes_beside_an_empty_disk_is_marked() {
     let mut world = World::start();
     world.send_uploads(2, 1..2);
     world.kill_relay(2);
@@ -671,7 +663,7 @@ fn known_issue_loss_of_the_last_writes_beside_an_empty_disk_is_not_marked() {
 }
 
 #[test]
-fn third_relay_shows_the_loss_of_the_first_writes_after_a_restart() {
+fn witnesses_show_the_loss_of_the_first_writes_after_a_restart() {
     for old_index in 0..2 {
         for uptime_ms in (100..2500).step_by(200) {
             let mut world = World::start();
@@ -783,7 +775,7 @@ fn former_peer_is_unused_once_no_file_may_be_on_it() {
 }
 
 #[test]
-fn notice_of_an_erased_journal_is_no_sign_of_an_old_copy() {
+fn erased_journal_is_no_sign_of_an_old_copy() {
     // A short delay ends a journal before any save has listed it, and a full disk prevents the saves.
     for (max_delay_ms, is_full) in [
         (200, false),
@@ -866,7 +858,6 @@ fn torn_copy_does_not_hide_a_commit_that_only_a_dead_relay_has() {
     world.send_uploads(0, 0..1);
     world.relays[1].disk.set_sync_failure(true);
     world.send_uploads(0, 1..2);
-    // The commit notice arrives, so that the restart forgets it.
     world.run_for(50);
     world.kill_relay(2);
     world.relays[1].disk.set_sync_failure(false);

@@ -195,7 +195,8 @@ fn full_spool_refuses_evicts_nothing_and_frees_space_as_envelopes_leave() {
     assert_eq!(world.send_upload(0, 500), Err(Refusal::Full.into()));
     world.wait_until(DELAY_MS, |world| world.deliveries.len() > 2600);
     for relay in &world.relays {
-        assert!(relay.disk.get_used_bytes() < 280_000);
+        // The two files of the version have 512 bytes each.
+        assert!(relay.disk.get_used_bytes() < 280_000 + 2 * 512);
     }
     world.send_uploads(0, 500..501);
     // A truncated file is not a damaged one.

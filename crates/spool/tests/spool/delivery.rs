@@ -164,15 +164,15 @@ fn polls_of_an_unchanged_backlog_name_no_file() {
 }
 
 #[test]
-fn relay_is_synchronized_after_a_boot_before_it_has_read_its_segments() {
+fn relay_is_caught_up_after_a_boot_before_it_has_read_its_segments() {
     let mut world = create_backlog(1, 4000, 16 << 10);
     // Reading the files in turn takes over 15 s.
     world.relays[1].job_duration_ms = 100;
     world.relays[1].disk.remount();
     (world.is_cluster_up, world.batch_permit_count) = (true, 0);
     world.restart_relay(1);
-    assert!(!world.get_report(1).is_synchronized);
-    world.wait_until(TAKEOVER_MS, |world| world.get_report(1).is_synchronized);
+    assert!(!world.get_state(1).is_caught_up());
+    world.wait_until(TAKEOVER_MS, |world| world.get_state(1).is_caught_up());
 }
 
 #[test]

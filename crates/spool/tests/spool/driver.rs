@@ -6,11 +6,12 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use asterism_envelope::{
     BatchQuery, DeliveryResult, EnvelopeKey, EpochConfiguration, RelayDirective, RelayEpochState,
-    RelayRole, Upload,
+    RelayRole, Upload, WitnessDirective,
 };
 use asterism_protocol::{Epoch, EpochSchedule, PublicKeyBytes, Slot};
-use asterism_spool::{Environment, Spool, SpoolSettings};
+use asterism_spool::{Environment, Spool, SpoolSettings, WitnessId};
 use asterism_storage::{DIRECT_IO_ALIGNMENT_BYTES, MemoryDisk};
+use asterism_witness::{Verdict, VersionReport};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use tokio::sync::oneshot;
@@ -34,6 +35,17 @@ impl Environment for Network {
 
     async fn deliver_envelopes(&self, _: BatchQuery, _: Bytes) -> Option<DeliveryResult> {
         None
+    }
+
+    async fn call_witness(
+        &self,
+        _: WitnessId,
+        _: Option<String>,
+        _: VersionReport,
+    ) -> Option<Verdict> {
+        Some(Verdict::Accepted {
+            first_version: None,
+        })
     }
 }
 
@@ -65,6 +77,10 @@ fn start_spool(index: usize, epoch: Epoch, network: Arc<Network>) -> Spool {
         successors: vec![peer.clone()],
         peers: [peer].into(),
         epochs: [(epoch, RelayEpochState::Open(envelope_key))].into(),
+        witnesses: Some(WitnessDirective {
+            node_ids: vec![0],
+            ..WitnessDirective::default()
+        }),
         ..RelayDirective::default()
     };
     spool.handle_directive(directive, Instant::now());

@@ -333,7 +333,7 @@ impl Disk for FailingStatusDisk<'_> {
 }
 
 #[test]
-fn unreadable_origin_requires_a_synchronization_but_is_no_loss() {
+fn unreadable_origin_requires_a_directive_but_is_no_loss() {
     let mut world = World::start();
     let disk_id = world.get_report(0).disk_id;
     let now = Now {
@@ -343,7 +343,9 @@ fn unreadable_origin_requires_a_synchronization_but_is_no_loss() {
     let disk = FailingStatusDisk(&world.relays[0].disk);
     let state = SpoolState::open(create_settings(), &disk, [0; 32], now).unwrap();
     let report = state.create_report(now);
-    assert_eq!((report.disk_id, report.is_synchronized), (disk_id, false));
+    assert_eq!(report.disk_id, disk_id);
+    let refusal = asterism_spool::Refusal::NoClusterState;
+    assert_eq!(state.check_capacity(now), Err(refusal));
     world.restart_relay(0);
     assert_eq!(world.get_report(0).disk_id, disk_id);
 }

@@ -6,14 +6,15 @@ use std::path::PathBuf;
 
 use asterism_envelope::{
     BatchQuery, DeliveryResult, DiskVersion, EnvelopeKey, EpochConfiguration, RelayDirective,
-    RelayEpochState, RelayRole, RetryQuery, SpoolReport, Upload,
+    RelayEpochState, RelayRole, RetryQuery, SpoolReport, Upload, WitnessDirective,
 };
 use asterism_protocol::{Epoch, EpochSchedule, PublicKeyBytes, Slot, parse_batch};
 use asterism_spool::{
     Action, Event, Job, JournalObserver, Now, PreparedUpload, SpoolSettings, SpoolState,
-    SpoolStatus, UploadFailure,
+    SpoolStatus, UploadFailure, WitnessId,
 };
 use asterism_storage::{Disk, MemoryDisk};
+use asterism_witness::VersionTable;
 use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -23,6 +24,8 @@ use crate::network::{Network, RequestFault};
 /// The `max_delay` of [`create_settings`], and the takeover delay that follows from it.
 pub const DELAY_MS: u64 = 32_000;
 pub const TAKEOVER_MS: u64 = 3000;
+/// The longest wait for the witnesses: the interval of the versions, the delay of a report and its answer.
+pub const WITNESS_MS: u64 = 100 + 25 + 5;
 pub const WEEK_MS: i64 = 604_800_000;
 pub const SCHEDULE: EpochSchedule = EpochSchedule {
     origin_s: 0,
@@ -55,6 +58,9 @@ pub struct World {
     pub segment_part_count: usize,
     pub used_links: BTreeSet<(usize, usize)>,
     pub is_cluster_up: bool,
+    /// The witnesses are one collector and one randomness replica.
+    pub witness_tables: BTreeMap<WitnessId, VersionTable>,
+    pub is_replica_up: bool,
     /// The collectors refuse all batches after this many further ones.
     pub batch_permit_count: u64,
     /// The range of the time until a batch's answer.
@@ -100,7 +106,7 @@ pub struct Relay {
     pub job_count_before_hang: Option<u32>,
     /// The rate of its link to the collectors, which its batches share equally.
     pub uplink_bytes_per_s: Option<usize>,
-    pub committed_outage_ids: BTreeMap<String, u32>,
+    pub reaches_replica: bool,
     state: Option<SpoolState>,
     process_id: u64,
     start_ms: u64,
@@ -162,6 +168,8 @@ impl World {
             segment_part_count: 0,
             used_links: BTreeSet::new(),
             is_cluster_up: true,
+            witness_tables: BTreeMap::new(),
+            is_replica_up: true,
             batch_permit_count: u64::MAX,
             commit_ms: 10..11,
             refusal_probability: 0.0,
@@ -202,7 +210,7 @@ impl World {
             job_count_before_hang: None,
             uplink_bytes_per_s: None,
             transfers: Vec::new(),
-            committed_outage_ids: BTreeMap::new(),
+            reaches_replica: true,
             state: None,
             process_id: 0,
             start_ms: 0,
@@ -516,6 +524,27 @@ impl World {
                     );
                 }
                 Action::CallPeer { id, peer, request } => self.call_peer(index, id, &peer, request),
+                Action::CallWitness {
+                    id,
+                    witness,
+                    report,
+                    ..
+                } => {
+                    let is_reachable = match witness {
+                        WitnessId::Node(_) => {
+                            self.is_cluster_up && self.relays[index].reaches_cluster
+                        }
+                        WitnessId::Replica(_) => {
+                            self.is_replica_up && self.relays[index].reaches_replica
+                        }
+                    };
+                    if is_reachable {
+                        let table = self.witness_tables.entry(witness).or_default();
+                        let verdict = table.apply_report(&report, None, 0).ok();
+                        let event = Event::WitnessResponse { id, verdict };
+                        self.schedule_input(index, 5, Input::Event(event));
+                    }
+                }
                 Action::AnswerPeer { id, result } => {
                     let ((caller, process_id, id), response) =
                         (self.callers.remove(&id).unwrap(), result.ok());
@@ -666,7 +695,13 @@ impl World {
             former_peers: self.former_peers.clone(),
             removed_peers: self.removed_peers.clone(),
             has_unrestored_epochs: self.relays[index].has_lost_data,
-            outage_ids: self.relays[index].committed_outage_ids.clone(),
+            outage_ids: BTreeMap::new(),
+            witnesses: Some(WitnessDirective {
+                node_id: 1,
+                node_ids: vec![1],
+                replica_urls: vec!["replica".into()],
+                replica_ca_certificate: None,
+            }),
             successors: successors.take(2).map(|other| other.to_string()).collect(),
             peers: peers.clone().map(|other| other.to_string()).collect(),
             peer_idle_ms: peers

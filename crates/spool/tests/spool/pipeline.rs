@@ -104,7 +104,7 @@ fn upload_waits_for_one_round_trip_and_crosses_the_link_once() {
         };
         let outcome = load.run_for(&mut world, 3000);
         outcome.check_all_confirmed();
-        assert!(outcome.get_percentile_ms(100) <= round_trip_ms + 70);
+        assert!(outcome.get_percentile_ms(100) <= round_trip_ms + 70 + WITNESS_MS);
         world.run_for(3000);
         let upload_bytes = outcome.waits_ms.len() * 128 * ENVELOPE_BYTES;
         assert!(world.network.count_request_bytes() < upload_bytes * 105 / 100);
@@ -322,7 +322,7 @@ fn distant_relay_avoids_a_slow_successor_and_refuses_only_if_another_region_is_f
     world.link_delays_ms.insert((0, 1), 800);
     FLEET_LOAD.run_for(&mut world, 4000).check_all_confirmed();
     let outcome = FLEET_LOAD.run_for(&mut world, 3000);
-    assert!(outcome.get_percentile_ms(100) < 300);
+    assert!(outcome.get_percentile_ms(100) < 300 + WITNESS_MS);
     world.link_delays_ms.insert((0, 2), 800);
     FLEET_LOAD.run_for(&mut world, 6000).check_all_confirmed();
 }
@@ -348,7 +348,8 @@ fn loss_of_a_distant_successor_refuses_no_upload_and_delays_only_those_in_flight
         let outcome = load.run_for(&mut world, 5000);
         outcome.check_all_confirmed();
         assert!(outcome.get_percentile_ms(100) < 1100);
-        assert!(outcome.get_percentile_ms(97) < 300);
+        // The uploads that wait for the lost successor's witnesses are in flight too.
+        assert!(outcome.get_percentile_ms(96) < 300 + WITNESS_MS);
     }
 }
 
@@ -364,7 +365,7 @@ fn sole_successor_that_is_slow_but_answers_gets_further_commits() {
         outcome.check_all_confirmed();
         waits_ms = outcome.waits_ms;
     }
-    assert!(waits_ms[waits_ms.len() / 2] < 1000);
+    assert!(waits_ms[waits_ms.len() / 2] < 1000 + WITNESS_MS);
 }
 
 #[test]

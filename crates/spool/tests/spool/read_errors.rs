@@ -4,7 +4,7 @@ use asterism_envelope::RelayEpochState;
 
 use crate::harness::*;
 
-/// The time after which an unreadable file counts as lost.
+/// The time after which an unreadable file counts as lost, if its epoch drains.
 const UNREADABLE_TIMEOUT_MS: u64 = 20 * TAKEOVER_MS;
 
 /// Makes the present files of all relays unreadable, or readable again.
@@ -80,17 +80,13 @@ fn run_long_outage((age_ms, has_restart): (u64, bool)) -> bool {
 }
 
 #[test]
-fn long_outage_or_a_restart_in_it_loses_nothing() {
+fn long_outage_or_a_restart_in_it_loses_nothing_and_marks_nothing() {
     for case in [(3000, false), (0, true), (3000, true)] {
-        run_long_outage(case);
+        assert!(
+            !run_long_outage(case),
+            "a complete epoch is marked: {case:?}"
+        );
     }
-}
-
-#[test]
-#[should_panic(expected = "a complete epoch is marked")]
-fn known_issue_long_outage_of_both_copies_marks_the_epoch() {
-    let is_marked = run_long_outage((3000, false));
-    assert!(!is_marked, "a complete epoch is marked");
 }
 
 #[test]

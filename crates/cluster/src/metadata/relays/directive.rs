@@ -1,7 +1,7 @@
 //! The answer to a relay's report.
 
-use asterism_cluster_api::{Cause, CauseCode, get_envelope_key};
-use asterism_envelope::{RelayDirective, RelayEpochState, RelayRole, RelaySync};
+use asterism_cluster_api::{Cause, CauseCode, NodeId, get_envelope_key};
+use asterism_envelope::{RelayDirective, RelayEpochState, RelayRole, RelaySync, WitnessDirective};
 use asterism_protocol::Epoch;
 
 use super::RelayTracker;
@@ -75,6 +75,8 @@ impl Metadata {
             acknowledged_losses: (spool.lost_epochs.iter().copied())
                 .filter(|&epoch| self.is_relay_loss_acknowledged(epoch))
                 .collect(),
+            // The node adds them, because they include its own ID.
+            witnesses: None,
             version: self.version,
             role: match self.get_relay_role(&report.name, spool.disk_id) {
                 // After a recovery, the relay may have the only record of its removal.
@@ -82,7 +84,6 @@ impl Metadata {
                 role => role,
             },
             disk: Some(disk),
-            // The node sets it from its own file.
             checked_disk_version: 0,
             committed_disk_version: (record.filter(|record| record.disk_id == spool.disk_id))
                 .map_or(0, |record| record.disk_version),
@@ -118,6 +119,18 @@ impl Metadata {
                 .filter_map(|name| Some((name.clone(), get_idle_ms(name)?)))
                 .collect(),
             epochs: open_epochs.chain(closed_epochs).collect(),
+        }
+    }
+
+    /// Returns the witnesses without the randomness replicas, which only the collector knows. The voters of
+    /// the metadata come first, because they are spread over the zones.
+    pub fn create_witness_directive(&self, own_id: NodeId) -> WitnessDirective {
+        let mut ids = Vec::from_iter(self.members.keys().copied());
+        ids.sort_by_key(|id| !self.placement.replicas.contains(id));
+        WitnessDirective {
+            node_id: own_id.0,
+            node_ids: ids.into_iter().map(|id| id.0).collect(),
+            ..WitnessDirective::default()
         }
     }
 
