@@ -328,7 +328,11 @@ pub(super) fn handle_poll_answer(context: &mut Context, peer_index: usize) {
     if status.is_saved {
         log.answer_count += 1;
         let coverage = status.coverage.map(|own| own.shift_by(context.now_ms()));
-        log.peer_coverage = coverage.or(log.peer_coverage);
+        // Until then the log lacks the neighbor's commits from before this process, and the recovery may
+        // reach only a later process of the neighbor.
+        if let Recovery::Finished(_) = log.recovery {
+            log.peer_coverage = coverage.or(log.peer_coverage);
+        }
     }
     for LogEntry { commit, .. } in &mut log.entries {
         if commit.is_unconfirmed_copy()
