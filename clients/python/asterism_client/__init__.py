@@ -4,8 +4,8 @@ import atexit
 import contextlib
 import functools
 import logging
-import operator
 import multiprocessing.util
+import operator
 import os
 import re
 import threading
