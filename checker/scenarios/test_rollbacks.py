@@ -9,7 +9,6 @@ import pytest
 
 from asterism_check.record.recording_client import generate_values
 
-# Far below the 8 minutes of a wait for a witness.
 RESTART_TIMEOUT_S = 60
 
 

@@ -18,8 +18,9 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use crate::checkpoint::Checkpoint;
-use crate::message::{Frame, Message, Response};
+use crate::message::Frame;
 use crate::metadata::{Change, Metadata};
+use crate::metadata_copy::MetadataCopy;
 use crate::stored::{decode_value, encode_value};
 use crate::{
     Action, Event, Node, NodeError, NodeOptions, TICK_INTERVAL_MS, Timestamp, execute_job, layout,
@@ -38,7 +39,7 @@ static RECORDING: LazyLock<Recording> = LazyLock::new(record_cluster_run);
 struct Recording {
     /// One frame of each size.
     frames: BTreeMap<usize, Bytes>,
-    /// The last metadata in any frame.
+    /// The last metadata of the first node.
     metadata: Arc<Metadata>,
     /// The disk of the first node, after `EPOCH` has closed.
     disk: MemoryDisk,
@@ -267,7 +268,7 @@ fn create_disk(node_id: NodeId) -> MemoryDisk {
 fn record_cluster_run() -> Recording {
     let disks = NODES.map(create_disk);
     let mut nodes = [0, 1, 2].map(|index| open_node(NODES[index], &disks[index]).unwrap());
-    let (mut frames, mut metadata) = (BTreeMap::new(), None);
+    let mut frames = BTreeMap::new();
     for monotonic_ms in (0..12_000).step_by(TICK_INTERVAL_MS as usize) {
         let unix_ms = SCHEDULE.start_ms(EPOCH) + monotonic_ms;
         let now = Timestamp {
@@ -288,14 +289,6 @@ fn record_cluster_run() -> Recording {
                         let frame = Bytes::from(frame.concat());
                         let event = Event::Frame(NODES[index], frame.clone());
                         nodes[usize::from(peer.0) - 1].handle_event(event, now);
-                        for message in Frame::decode(&frame)
-                            .into_iter()
-                            .flat_map(|frame| frame.messages)
-                        {
-                            if let Message::Response(_, Response::Metadata(value)) = message {
-                                metadata = Some(value);
-                            }
-                        }
                         frames.insert(frame.len(), frame);
                     }
                     Action::RunJob(job) => {
@@ -307,9 +300,10 @@ fn record_cluster_run() -> Recording {
         }
     }
     let [disk, ..] = disks;
+    let copy = MetadataCopy::read_files(&disk, &|_| false).unwrap();
     Recording {
         frames,
-        metadata: metadata.unwrap(),
+        metadata: copy.metadata().unwrap().clone(),
         disk,
     }
 }

@@ -12,7 +12,7 @@ use asterism_shard::ShardQuery;
 use asterism_storage::FormatVersion;
 
 use crate::message::{Message, Request, Response};
-use crate::metadata::{Change, FactChange, RelayChange};
+use crate::metadata::{Change, RelayChange};
 
 /// The version of release 0.3.1. A node reads what earlier releases stored, but ignores their frames.
 pub(crate) const OLDEST_PEER_VERSION: FormatVersion = FormatVersion::V4;
@@ -172,7 +172,6 @@ impl Versioned for Change {
             | Self::History(_)
             | Self::SkipVersions(_)
             | Self::RecordLostEpoch(..) => OLDEST_PEER_VERSION,
-            Self::Fact(FactChange::RecordUnmergedStart) => FormatVersion::V6,
             Self::Fact(_) | Self::Rebuild(_) | Self::Log(..) => FormatVersion::V5,
         }
     }

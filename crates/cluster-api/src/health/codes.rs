@@ -130,8 +130,9 @@ define_codes! {
         "Treat the epochs' counts as lower bounds, and repeat the operator commands from that \
          time. Then run `asterism acknowledge old_disk_voted`.";
     WitnessMissing = "witness_missing", Critical Condition,
-        "Start the named nodes with their disks, and repair the report log's store and any \
-         randomness replica that is down. Otherwise the wait ends by itself after 8 minutes.";
+        "Start the named nodes with their disks, and repair the report log's store. If a node or \
+         the store is lost for good, run `asterism recover`, which says what else it needs. It \
+         marks only the epochs that the report log cannot prove complete.";
     RemovedNodeNotErased = "removed_node_not_erased", Warning Incident,
         "Erase or destroy the node's disk. Then run `asterism acknowledge \
          removed_node_not_erased`.";

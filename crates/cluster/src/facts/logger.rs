@@ -12,6 +12,7 @@ use asterism_protocol::Epoch;
 use asterism_report_log::{
     StoreRequest, StoreResponse, format_close_marker_key, format_generation_key,
 };
+use asterism_shard::Position;
 use bytes::Bytes;
 use rand::{RngExt, seq::IteratorRandom};
 
@@ -35,7 +36,7 @@ use crate::peers::PeerTable;
 use crate::replica::{Replica, ReplicaSet};
 use crate::store_calls::StoreContinuation;
 
-/// After this time without a response, the leader continues without the store.
+/// After this time without a response, a leader whose metadata is known to be current plans without the store.
 const OUTAGE_TIMEOUT_MS: u64 = 3000;
 /// How often the leader looks for a snapshot of another history.
 const LOAD_INTERVAL_MS: u64 = 5000;
@@ -74,6 +75,8 @@ pub(crate) struct FactLogger {
     /// True once this leader has proposed a replay, and once that is applied.
     is_replay_proposed: bool,
     is_replay_requested: bool,
+    /// True while this node may be one of a majority of old copies, and has not requested its check.
+    awaits_log: bool,
     /// The objects of the wrapped keys that no snapshot names yet.
     new_keys: BTreeSet<String>,
     /// The epochs whose wrapped key a writer does not find, although a snapshot may name it.
@@ -84,6 +87,8 @@ pub(crate) struct FactLogger {
     due_closes: Vec<(Epoch, Vec<Option<Digest>>)>,
     logged_results: BTreeSet<ResultId>,
     other_keys: OtherKeys,
+    /// The position of the metadata from which the next step is planned.
+    position: Option<Position>,
     uploader: ResultUploader,
     audit: ResultAudit,
     cleaner: Cleaner,
@@ -113,6 +118,7 @@ impl FactLogger {
         sync: &MetadataSync,
         peers: &PeerTable,
         replicas: &mut ReplicaSet,
+        is_vouched: bool,
     ) {
         let replica = replicas.get_mut(&RaftGroupId::Metadata);
         let replica = replica.filter(|replica| context.has_report_log && replica.is_leader());
@@ -135,14 +141,20 @@ impl FactLogger {
         if matches!(self.operation, Some(Operation::CreateSnapshot(..))) {
             self.lane.cancel_if_failing(context, LOAD_INTERVAL_MS);
         }
+        let needs_check = context.has_report_log && sync.metadata().is_none() && !is_vouched;
+        self.awaits_log = needs_check && !self.is_replay_requested;
         let Some(replica) = replica.filter(|replica| replica.is_fully_applied()) else {
             return;
         };
-        let Some(metadata) = replica.metadata.clone().filter(|own| own.supports_v5()) else {
+        let Some(metadata) = replica.metadata.clone() else {
             return;
         };
+        if !metadata.supports_v5() {
+            return self.check_before_upgrade(context, &metadata);
+        }
         let now_ms = context.now_ms();
-        self.is_replay_requested = self.is_replay_proposed;
+        self.is_replay_requested = self.is_replay_proposed || !needs_check;
+        self.position = (replica.get_applied_position()).filter(|_| metadata.supports_v6());
         self.halt = self.find_halt(context, &metadata);
         self.other_keys = collect_other_keys(context, peers, &metadata, self.get_snapshot());
         let logged = (self.logged.as_ref().and_then(|own| own.snapshot.as_ref()))
@@ -153,13 +165,8 @@ impl FactLogger {
         }
         // A leader that has just started may be one of a majority of old copies. Those can lack
         // reports although they lack no fact.
-        let is_log_checked =
-            self.halt.is_none() && (self.logged.is_some() || !self.is_store_usable(now_ms));
-        if is_log_checked && sync.metadata().is_none() && !self.is_replay_proposed {
-            let mut changes = vec![Change::Fact(FactChange::RequestReplays)];
-            if self.logged.is_none() && metadata.supports_v6() {
-                changes.push(Change::Fact(FactChange::RecordUnmergedStart));
-            }
+        if needs_check && self.halt.is_none() && self.logged.is_some() && !self.is_replay_proposed {
+            let changes = [Change::Fact(FactChange::RequestReplays)];
             self.is_replay_proposed = replica.propose_changes(None, &changes).is_ok();
             return;
         }
@@ -176,6 +183,18 @@ impl FactLogger {
         }
     }
 
+    /// Release 0.3 has no report log, so a snapshot shows that the disks are copies from before the
+    /// upgrade. They can merge it only once every member is up, and has upgraded again.
+    fn check_before_upgrade(&mut self, context: &mut Context, metadata: &Metadata) {
+        let key = context.config.recovery_public_key;
+        self.halt = (self.get_snapshot().filter(|own| own.has_recipient(key)))
+            .map(|_| Halt::Outdated(MergeError::UpgradeMissing));
+        self.awaits_log &= self.logged.is_none() || self.halt.is_some();
+        if self.awaits_log && self.logged.is_none() && self.lane.is_ready(context.now_ms()) {
+            self.start_operation(context, metadata);
+        }
+    }
+
     /// Takes the leader's plan for `metadata`, and returns the changes that it may propose now.
     pub fn filter_changes(
         &mut self,
@@ -184,7 +203,11 @@ impl FactLogger {
         mut changes: Vec<Change>,
     ) -> Vec<Change> {
         if !context.has_report_log || !metadata.supports_v5() {
+            changes.retain(|own| !self.awaits_log || matches!(own, Change::SetClusterVersion(_)));
             return changes;
+        }
+        if self.awaits_log && self.logged.is_none() {
+            return Vec::new();
         }
         let is_store_up = self.is_store_usable(context.now_ms());
         // The first load shows whose log it is. The files of `init` may have replaced a cluster's
@@ -249,15 +272,21 @@ impl FactLogger {
     /// If all nodes return from old copies, only the log shows that an epoch has closed since.
     pub fn may_serve_metadata(&self, context: &Context, replica: &Replica) -> bool {
         let metadata = replica.metadata.as_deref();
-        let metadata = metadata.filter(|own| context.has_report_log && own.supports_v5());
+        let metadata = metadata.filter(|_| context.has_report_log);
         metadata.is_none_or(|metadata| {
             let is_checked = match self.halt {
+                _ if !metadata.supports_v5() => !self.awaits_log,
                 Some(Halt::ForeignLog) if !metadata.facts.is_enabled => true,
                 Some(_) => metadata.facts.is_suspended,
                 None => self.is_replay_requested,
             };
             self.term == Some(replica.term()) && is_checked
         })
+    }
+
+    /// Returns whether this node leads, and serves no metadata because it fails to read the log.
+    pub fn is_log_awaited(&self) -> bool {
+        self.awaits_log && self.lane.get_error().is_some()
     }
 
     /// Returns the metadata of the last snapshot, if this node leads and the log is its history's.
@@ -409,9 +438,6 @@ impl FactLogger {
                 snapshot.sequence,
                 snapshot.metadata.clone(),
             ));
-        }
-        if metadata.facts.unmerged_version.is_some() && self.logged.is_some() {
-            return Some(FactChange::ConfirmSnapshot(metadata.facts.sequence));
         }
         if metadata.facts.is_suspended && self.logged.is_some() {
             return Some(FactChange::SetSuspended(false));
@@ -567,6 +593,7 @@ impl FactLogger {
             metadata: Arc::new(next.create_snapshot()),
             results: self.logged_results.clone(),
             other_keys: self.other_keys.clone(),
+            position: self.position,
         };
         let (key, content) = (
             objects::format_snapshot_key(snapshot.sequence),

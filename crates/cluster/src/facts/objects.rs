@@ -35,6 +35,9 @@ pub(crate) struct Snapshot {
     /// The recovery keys of the members that have another one.
     #[serde(default, with = "asterism_storage::since_v6")]
     pub other_keys: BTreeMap<NodeId, EnvelopeKey>,
+    /// The entry of the metadata group that `metadata` follows. A disk without it is old, or lags.
+    #[serde(default, with = "asterism_storage::since_v6")]
+    pub position: Option<asterism_shard::Position>,
 }
 
 pub(super) fn format_snapshot_key(sequence: u64) -> String {

@@ -17,7 +17,7 @@ use asterism_transport::TrafficClass;
 use bytes::Bytes;
 pub(crate) use generations::GenerationIds;
 pub(crate) use raft_message::{OmittedPayload, RaftMessage};
-pub(crate) use rollback::{Evidence, RollbackPing, RollbackRisk, UnverifiedVote, UnwitnessedStart};
+pub(crate) use rollback::{Evidence, RollbackPing, RollbackRisk, UnwitnessedStart};
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::Checkpoint;

@@ -73,12 +73,12 @@ pub(crate) struct UnwitnessedStart {
     pub boot_tombstone: Tombstone,
     /// The nodes that had not answered.
     pub witnesses: BTreeSet<NodeId>,
-    /// The groups in which it voted without them. After a timed-out wait, each has the most recent
-    /// log among the voters that were up.
+    /// The groups in which it voted without them. Earlier releases also voted after a timeout, and
+    /// then recorded the most recent log among the voters that were up.
     pub groups: BTreeMap<RaftGroupId, Option<LogTail>>,
     /// True once the node has learned of the rollback and discarded its other replicas.
     pub is_resolved: bool,
-    /// The groups in which it voted after a timed-out wait, until their epochs are verified or marked.
+    /// The groups in which release 0.4.0-dev voted after a timeout, until their epochs are verified or marked.
     #[serde(default, with = "asterism_storage::since_v5")]
     pub unverified_votes: BTreeMap<RaftGroupId, UnverifiedVote>,
 }

@@ -246,7 +246,7 @@ pub(super) fn create_epoch(
         created_version: metadata.version + 1,
         hash_key: *metadata.reserved_keys.get(&epoch).unwrap_or(&rng.random()),
         is_incomplete: false,
-        has_lost_reports: false,
+        has_lost_reports: metadata.has_loss_incident(epoch),
         shards: shards.collect(),
         initial_disks,
         pending_deletions: Default::default(),

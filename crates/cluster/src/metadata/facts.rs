@@ -46,10 +46,6 @@ pub(crate) struct FactsRecord {
     /// The value of `sequence` when `recover` last accepted an empty store.
     #[serde(default, with = "asterism_storage::since_v6")]
     replaced_sequence: u64,
-    /// The version at which a restarted leader went on without having read the log, until one has.
-    /// The versions since then do not show that this history is later than the log's.
-    #[serde(default, with = "asterism_storage::since_v6")]
-    pub unmerged_version: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -73,8 +69,6 @@ pub(crate) enum FactChange {
     RecordStoreLoss,
     /// The last snapshot has the keys of these epochs, or they no longer have one.
     ConfirmKeys(BTreeSet<Epoch>),
-    /// Sets [`FactsRecord::unmerged_version`].
-    RecordUnmergedStart,
 }
 
 /// Why the metadata cannot merge a snapshot without `recover`.
@@ -84,6 +78,8 @@ pub(crate) enum MergeError {
     Superseded,
     #[error("the report log has epoch {0}, whose key the nodes lack")]
     KeyMissing(Epoch),
+    #[error("the report log is from after an upgrade that the nodes' metadata lacks")]
+    UpgradeMissing,
 }
 
 /// Identifies an epoch's key without revealing it.
@@ -230,12 +226,11 @@ impl Metadata {
         }
         let has_relays = !logged.relays.is_empty();
         let missing_key = logged.iterate_keys().find(|&(epoch, fingerprint)| {
-            match self.reserved_keys.get(&epoch) {
-                Some(own_key) => has_relays && compute_fingerprint(own_key) != *fingerprint,
-                None => {
-                    !self.knows_epoch(epoch) && (has_relays || logged.has_started(epoch, unix_ms))
-                }
-            }
+            let is_missing = match self.reserved_keys.get(&epoch) {
+                Some(own_key) => compute_fingerprint(own_key) != *fingerprint,
+                None => !self.knows_epoch(epoch),
+            };
+            is_missing && (has_relays || logged.has_started(epoch, unix_ms))
         });
         missing_key.map_or(Ok(()), |(epoch, _)| Err(MergeError::KeyMissing(epoch)))
     }
@@ -318,12 +313,7 @@ impl Metadata {
                 self.facts.sequence = sequence;
             }
             FactChange::Merge(..) => {}
-            FactChange::RecordUnmergedStart => {
-                self.facts.unmerged_version.get_or_insert(self.version);
-            }
-            FactChange::ConfirmSnapshot(sequence) => {
-                (self.facts.sequence, self.facts.unmerged_version) = (sequence, None);
-            }
+            FactChange::ConfirmSnapshot(sequence) => self.facts.sequence = sequence,
             FactChange::ConfirmGeneration(generation) => self.facts.generation = generation,
             FactChange::ConfirmCloseMarker(epoch) => _ = self.facts.marked_closes.insert(epoch),
             FactChange::ConfirmDeletion(epoch) => _ = self.facts.pending_deletions.remove(&epoch),
@@ -336,7 +326,7 @@ impl Metadata {
     }
 
     /// Continues the log in an empty store.
-    pub(super) fn replace_store(&mut self) {
+    pub fn replace_store(&mut self) {
         self.facts.replaced_sequence = self.facts.sequence;
         self.record_store_loss();
     }
@@ -373,8 +363,7 @@ impl Metadata {
     /// Adds the facts of `logged`. One from this state's own past changes nothing. Returns whether
     /// `logged` proves that this state has lost a commit.
     fn merge_snapshot(&mut self, logged: &Self) -> bool {
-        let own_version = self.facts.unmerged_version.take().unwrap_or(self.version);
-        let is_later = logged.version >= own_version;
+        let is_later = logged.version >= self.version;
         // A leader writes a snapshot only after it has merged or written its predecessor.
         let is_foreign = is_later || logged.facts.sequence > self.facts.sequence;
         self.version = self.version.max(logged.version + 1);

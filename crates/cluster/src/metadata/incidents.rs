@@ -55,6 +55,12 @@ impl Metadata {
         })
     }
 
+    /// Returns whether an incident says that `epoch` may lack reports. It can precede the epoch's record.
+    pub(super) fn has_loss_incident(&self, epoch: Epoch) -> bool {
+        let causes = self.incidents.iter().map(|incident| &incident.cause);
+        iterate_lossy_epochs(causes).any(|other| other == epoch)
+    }
+
     pub fn iterate_open_incidents(&self) -> impl Iterator<Item = &Cause> {
         let incidents = self.incidents.iter();
         incidents

@@ -66,7 +66,7 @@ enum ReplayState {
     Rebuilding,
     /// The shards may lack the last objects.
     Checking,
-    /// The same, but reads go on, because the log cannot be replayed now.
+    /// The same. Only release 0.4.0-dev sets it, and then serves reads.
     Stalled,
     /// A replay has begun after the last object, and has ended. The shards may close.
     Complete,
@@ -90,6 +90,7 @@ pub(crate) struct ReplayProgress {
     pub percent: u8,
     pub has_damage: bool,
     pub has_scanned: bool,
+    /// Only release 0.4.0-dev sets it.
     pub is_stalled: bool,
     pub is_finished: bool,
     #[serde(default, with = "asterism_storage::since_v6")]
@@ -205,7 +206,7 @@ impl EpochRecord {
 
     /// Returns whether a replay is due for another reason than the close.
     pub fn may_lack_commits(&self) -> bool {
-        self.blocks_reads() || self.get_replay_state() == ReplayState::Stalled
+        self.blocks_reads()
     }
 
     /// Returns whether a replay may end without an object that no node can read. The replay of a
@@ -223,7 +224,10 @@ impl EpochRecord {
 
     pub fn blocks_reads(&self) -> bool {
         self.is_rebuilding()
-            || self.get_replay_state() == ReplayState::Checking
+            || matches!(
+                self.get_replay_state(),
+                ReplayState::Checking | ReplayState::Stalled
+            )
             || self.rebuild.gap_check == GapCheckState::Due
     }
 

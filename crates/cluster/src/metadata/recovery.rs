@@ -320,6 +320,7 @@ mod tests {
             stored_metadata: None,
             unlogged_results: Default::default(),
             awaited_nodes: BTreeSet::new(),
+            waiting_groups: BTreeSet::new(),
             unreadable_epochs: BTreeSet::new(),
             version,
         };

@@ -378,7 +378,10 @@ impl Node {
                 }
             }
             NodeCommand::AcceptDisk => {
-                return Err("this node stops waiting for a witness after 8 minutes".into());
+                return Err(
+                    "start the witness, or declare it lost with `asterism recover --lost-node`"
+                        .into(),
+                );
             }
         }
         self.peers.request_pings();

@@ -102,6 +102,7 @@ macro_rules! borrow_recovery_inputs {
             sync: &$node.sync,
             peers: &$node.peers,
             is_verified: $node.rollback.is_verified(),
+            has_found_fork: !$node.state.current.rollback.found_forks.is_empty(),
         }
     };
 }
@@ -389,6 +390,7 @@ impl Node {
             &self.sync,
             &self.peers,
             &mut self.replicas,
+            self.rollback.is_metadata_vouched(),
         );
         if let Some(metadata) = self.controller.poll_metadata(&self.replicas, now_ms) {
             let mut rng = StdRng::from_rng(&mut self.context.rng);

@@ -12,9 +12,6 @@ impl Node {
         let now_ms = self.context.now_ms();
         let finished = (self.context.store_calls).finish_attempt(call_id, result, now_ms);
         if let Some((continuation, response)) = finished {
-            if !matches!(continuation, StoreContinuation::OwnerCheck) {
-                self.replayer.record_store_success(now_ms);
-            }
             self.route_store_response(continuation, response);
         }
         self.poll_store_calls();
@@ -69,8 +66,8 @@ impl Node {
                 let (context, replicas) = (&mut self.context, &mut self.replicas);
                 self.facts
                     .handle_store_response(context, replicas, id, response);
-                self.facts
-                    .poll_steps(context, &self.sync, &self.peers, replicas);
+                let is_vouched = self.rollback.is_metadata_vouched();
+                (self.facts).poll_steps(context, &self.sync, &self.peers, replicas, is_vouched);
             }
             StoreContinuation::Recovery { run_id } => self.continue_recovery(run_id, Ok(response)),
             StoreContinuation::Download { download_id } => {

@@ -25,8 +25,6 @@ const RETRY_DELAY_MS: u64 = 500;
 const STRAGGLER_AGE_MS: u64 = 10_000;
 /// Each change makes every node save the metadata.
 const PROGRESS_INTERVAL_MS: u64 = 2000;
-/// After failures for this long, reads stop waiting for a replay that is no rebuild. P3 allows 10 minutes.
-const STALL_TIMEOUT_MS: u64 = 480_000;
 
 #[derive(Default)]
 pub(super) struct Coordinator {
@@ -34,9 +32,6 @@ pub(super) struct Coordinator {
     runs: BTreeMap<u64, Run>,
     /// The time until which each node gets no assignment.
     backoffs_ms: BTreeMap<NodeId, u64>,
-    /// When the store last answered this process, or 0. An outage counts from there, so the wait of
-    /// the reads does not add to that of a vote.
-    pub last_store_success_ms: u64,
 }
 
 struct Run {
@@ -55,8 +50,6 @@ struct Run {
     /// When the next request of the scan or the barrier is due. `None` while one is in progress.
     next_request_ms: Option<u64>,
     next_progress_ms: u64,
-    last_success_ms: u64,
-    last_failure_ms: u64,
 }
 
 /// A request of one run.
@@ -132,7 +125,7 @@ impl Coordinator {
             return;
         };
         run.scanner.handle_response(response);
-        (run.last_success_ms, run.next_request_ms) = (now_ms, Some(now_ms));
+        run.next_request_ms = Some(now_ms);
         self.advance_run(context, inputs, run_id);
     }
 
@@ -165,7 +158,6 @@ impl Coordinator {
                 plan.has_unopened_object |= report.has_unopened_object;
                 plan.finish_range(&range);
                 plan.record_intake_size(&range, report.intake_bytes);
-                run.last_success_ms = now_ms;
                 if !report.unreadable_objects.is_empty() {
                     // Another node may be able to read them.
                     self.backoffs_ms.insert(node, now_ms + RETRY_DELAY_MS);
@@ -183,7 +175,6 @@ impl Coordinator {
                 if run.attempts.iter().all(|own| own.1 != range) {
                     plan.return_range(range);
                 }
-                run.last_failure_ms = now_ms;
                 self.backoffs_ms.insert(node, now_ms + RETRY_DELAY_MS);
             }
         }
@@ -196,10 +187,6 @@ impl Coordinator {
             return;
         };
         run.advance_scan(context, run_id);
-        let is_scan = |own: &_| matches!(*own, StoreContinuation::Rebuild(RebuildCall::Scan { run_id: id }) if id == run_id);
-        if context.store_calls.find_failure(is_scan).is_some() {
-            run.last_failure_ms = now_ms;
-        }
         let nodes = metadata.members.keys().copied();
         let nodes = nodes.filter(|node| {
             inputs.peers.can_reach(*node, now_ms) && !self.backoffs_ms.contains_key(node)
@@ -218,7 +205,7 @@ impl Coordinator {
             }
         }
         run.advance_barrier(context, run_id);
-        run.commit_progress(context, metadata, self.last_store_success_ms);
+        run.commit_progress(context, metadata);
     }
 }
 
@@ -248,8 +235,6 @@ impl Run {
             shards: BTreeMap::new(),
             next_request_ms: Some(now_ms),
             next_progress_ms: now_ms + PROGRESS_INTERVAL_MS,
-            last_success_ms: now_ms,
-            last_failure_ms: 0,
             metadata,
         }
     }
@@ -359,12 +344,7 @@ impl Run {
     }
 
     /// Repeats the last change until the metadata ends the run.
-    fn commit_progress(
-        &mut self,
-        context: &mut Context,
-        metadata: &Metadata,
-        store_success_ms: u64,
-    ) {
+    fn commit_progress(&mut self, context: &mut Context, metadata: &Metadata) {
         let (plan, now_ms) = (self.plan.as_ref(), context.now_ms());
         let is_finished = plan.is_some_and(ReplayPlan::is_finished) && self.barrier.is_none();
         // The first change at the end is due at once.
@@ -382,8 +362,7 @@ impl Run {
             percent: plan.map_or(0, ReplayPlan::compute_percent),
             has_damage: plan.is_some_and(|plan| plan.has_damage),
             has_scanned: plan.is_some(),
-            is_stalled: self.last_failure_ms
-                >= self.last_success_ms.min(store_success_ms) + STALL_TIMEOUT_MS,
+            is_stalled: false,
             is_finished,
             has_unopened_object: metadata.supports_v6()
                 && plan.is_some_and(|plan| plan.has_unopened_object),

@@ -152,11 +152,6 @@ impl Replayer {
         }
     }
 
-    /// Must precede the handling of each successful request to the store, by any component.
-    pub fn record_store_success(&mut self, now_ms: u64) {
-        self.coordinator.last_store_success_ms = now_ms;
-    }
-
     /// Returns the epochs whose replay has met an object that is still unreadable.
     pub fn list_unreadable_epochs(&self) -> BTreeSet<Epoch> {
         let objects = self.coordinator.iterate_unreadable_objects();

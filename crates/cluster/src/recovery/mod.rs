@@ -94,6 +94,9 @@ pub(crate) struct NodeSurvey {
     /// Whether the node's store has no snapshot. `None` until the node has read it.
     #[serde(default, with = "asterism_storage::since_v6")]
     pub is_store_empty: Option<bool>,
+    /// The groups whose replicas wait for `awaited_nodes`.
+    #[serde(default, with = "asterism_storage::since_v6")]
+    pub waiting_groups: BTreeSet<RaftGroupId>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -23,6 +23,11 @@ pub(crate) struct Scope {
     pub forced_epoch: Option<Epoch>,
     /// True once an earlier round has changed something.
     pub has_acted: bool,
+    /// True once an earlier round has promoted a replica of the metadata group.
+    pub has_promoted: bool,
+    /// True if no operator has asked. The run then only restores the metadata group's majority, and
+    /// only if the report log has everything.
+    pub is_automatic: bool,
     pub recovery_key: Option<RecoveryKey>,
     /// What the report log had at the start of the command.
     pub facts: LoggedFacts,
@@ -77,11 +82,6 @@ pub(crate) enum RecoveryError {
         format_lost_nodes(.0)
     )]
     NodesDown(BTreeSet<NodeId>),
-    #[error(
-        "node {0} does not vote, because only a node that is down can show whether its disk is an old \
-         copy; start that node, or repeat the command when the wait has ended after 8 minutes"
-    )]
-    WitnessMissing(NodeId),
     #[error(
         "an earlier release runs on {}, and cannot record what the cluster has lost; upgrade each, \
          even if its disk is empty, and repeat the command",
@@ -143,8 +143,24 @@ impl Surveys {
         }
         let logged = scope.facts.snapshot.as_deref();
         match self.assess_group(RaftGroupId::Metadata) {
+            GroupCondition::HasMajority if scope.is_automatic => return Ok(Step::Finish),
             GroupCondition::HasMajority => {
-                self.check_metadata_voters()?;
+                // After a restart of all nodes, none reads the metadata before the leader has merged the log.
+                let copies = self
+                    .0
+                    .values()
+                    .filter_map(|node| node.stored_metadata.as_deref());
+                if let Some(copy) = copies.max_by_key(|copy| copy.version)
+                    && self.find_newest_metadata().is_none()
+                    && !scope.has_promoted
+                    && (self.is_store_lost(copy, scope)? || !copy.supports_v5() && logged.is_some())
+                    && let Some(survivor) = self.find_survivor(RaftGroupId::Metadata)
+                {
+                    return match scope.forced_epoch {
+                        Some(_) => Err(RecoveryError::MetadataLost),
+                        None => Ok(Step::RecoverMetadata(survivor.clone())),
+                    };
+                }
                 if let Some(survivor) =
                     logged.and_then(|logged| self.find_outdated_survivor(logged))
                 {
@@ -179,20 +195,11 @@ impl Surveys {
 
     /// Accepts an empty store before the shards are judged, because its gap changes that judgement.
     fn plan_store_step(&self, metadata: &Metadata, scope: &Scope) -> Result<Step, RecoveryError> {
-        let select_nodes = |is_empty| {
-            let surveys = (self.0.iter()).filter(|(_, node)| node.is_store_empty == is_empty);
-            BTreeSet::from_iter(surveys.map(|(&node, _)| node))
-        };
-        let empty_nodes = select_nodes(Some(true));
-        // A node's last look at the store may be older than the log's first snapshot.
-        if empty_nodes.is_empty() || !metadata.expects_snapshot() || scope.facts.sequence > 0 {
+        if !self.is_store_lost(metadata, scope)? {
             return self.plan_shard_step(metadata, scope);
         }
-        if !select_nodes(Some(false)).is_empty() {
-            return Err(RecoveryError::StoresDiffer(empty_nodes));
-        }
         // A node with a new disk reads the store only once it has the metadata.
-        if !select_nodes(None).is_empty() {
+        if self.0.values().any(|node| node.is_store_empty.is_none()) {
             return Ok(Step::Wait);
         }
         if !metadata.supports_v6() {
@@ -202,6 +209,23 @@ impl Surveys {
             is_store_replaced: true,
             ..RecoveryChanges::default()
         }))
+    }
+
+    /// Returns whether the store is empty, although `metadata` has had a snapshot in it.
+    fn is_store_lost(&self, metadata: &Metadata, scope: &Scope) -> Result<bool, RecoveryError> {
+        let select_nodes = |is_empty| {
+            let surveys = (self.0.iter()).filter(|(_, node)| node.is_store_empty == Some(is_empty));
+            BTreeSet::from_iter(surveys.map(|(&node, _)| node))
+        };
+        let empty_nodes = select_nodes(true);
+        // A node's last look at the store may be older than the log's first snapshot.
+        if empty_nodes.is_empty() || !metadata.expects_snapshot() || scope.facts.sequence > 0 {
+            return Ok(false);
+        }
+        match select_nodes(false).is_empty() {
+            true => Ok(true),
+            false => Err(RecoveryError::StoresDiffer(empty_nodes)),
+        }
     }
 
     fn plan_empty_replica(&self, scope: &Scope, logged: &Snapshot) -> Result<Step, RecoveryError> {
@@ -374,11 +398,18 @@ impl Surveys {
         let Some(replicas) = entries.map(Option::as_ref).collect::<Option<Vec<_>>>() else {
             return GroupCondition::InTransition;
         };
-        let order = |replica: &&ReplicaSurvey| (replica.last_entry, Reverse(replica.id));
-        let Some(survivor) = replicas.iter().copied().max_by_key(order) else {
+        let Some(survivor) = self.find_survivor(group) else {
             return GroupCondition::Lost(None);
         };
-        let is_voter = |replica: &&&ReplicaSurvey| survivor.voters.contains(&replica.id);
+        // A replica that waits for a witness which is down never votes by itself.
+        let is_waiting = |replica: &ReplicaSurvey| {
+            self.0.get(&replica.id.node()).is_some_and(|node| {
+                node.waiting_groups.contains(&group)
+                    && node.awaited_nodes.iter().any(|id| !self.0.contains_key(id))
+            })
+        };
+        let is_voter =
+            |own: &&&ReplicaSurvey| survivor.voters.contains(&own.id) && !is_waiting(own);
         if replicas.iter().filter(is_voter).count() >= raft::majority(survivor.voters.len()) {
             GroupCondition::HasMajority
         } else if replicas.iter().any(|replica| replica.is_leader) {
@@ -388,24 +419,10 @@ impl Surveys {
         }
     }
 
-    /// Fails if the majority of the metadata group needs a voter that waits for a node that is down.
-    fn check_metadata_voters(&self) -> Result<(), RecoveryError> {
-        let replicas = (self.0.values())
-            .filter_map(|node| Some((node, node.replicas.get(&RaftGroupId::Metadata)?.as_ref()?)));
-        let Some((_, latest)) = replicas.clone().max_by_key(|(_, own)| own.last_entry) else {
-            return Ok(());
-        };
-        let voter_nodes = latest.voters.iter().map(|voter| voter.node());
-        let down_nodes = BTreeSet::from_iter(voter_nodes.filter(|id| !self.0.contains_key(id)));
-        let (voting, waiting): (Vec<_>, Vec<_>) = replicas
-            .filter(|(_, own)| latest.voters.contains(&own.id))
-            .partition(|(node, _)| node.awaited_nodes.is_disjoint(&down_nodes));
-        let is_blocked = voting.len() < raft::majority(latest.voters.len())
-            && self.find_leader(RaftGroupId::Metadata).is_none();
-        match waiting.first() {
-            Some((_, own)) if is_blocked => Err(RecoveryError::WitnessMissing(own.id.node())),
-            _ => Ok(()),
-        }
+    /// Returns the most advanced replica of `group`.
+    fn find_survivor(&self, group: RaftGroupId) -> Option<&ReplicaSurvey> {
+        let replicas = (self.0.values()).filter_map(|node| node.replicas.get(&group)?.as_ref());
+        replicas.max_by_key(|replica| (replica.last_entry, Reverse(replica.id)))
     }
 
     fn find_common_metadata(&self) -> Option<&Metadata> {
@@ -515,10 +532,16 @@ impl Surveys {
         check_lost_nodes(base, scope)?;
         self.check_members(scope, base.members.keys())?;
         self.check_versions(base)?;
+        let mut records = base.iterate_live_epochs();
+        if scope.is_automatic
+            && !(logged.is_some() && records.all(|(_, record)| record.is_fully_logged()))
+        {
+            return Err(RecoveryError::MetadataLost);
+        }
         let versions = self.0.values().map(|node| node.stored_members.0);
         let highest_counter = versions.fold(base.version.max(survivor.last_entry.0), u64::max);
         let generation = Generation::from_counter(highest_counter).get_next();
-        let metadata = base.create_recovered(
+        let mut metadata = base.create_recovered(
             generation,
             survivor.id.node(),
             &scope.lost_nodes,
@@ -526,6 +549,9 @@ impl Surveys {
             logged.map(|logged| logged.metadata.version),
             rng,
         );
+        if self.is_store_lost(base, scope)? {
+            metadata.replace_store();
+        }
         Ok(Promotion {
             generation,
             metadata: Some(Arc::new(metadata)),

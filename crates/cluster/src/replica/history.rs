@@ -24,7 +24,7 @@ impl Replica {
     }
 
     /// Returns the position from which the output of the state machine comes.
-    pub(super) fn get_applied_position(&self) -> Option<Position> {
+    pub fn get_applied_position(&self) -> Option<Position> {
         (self.consensus.history.timelines).find_position(self.apply_queue.applied_index)
     }
 

@@ -48,8 +48,12 @@ impl Replica {
             last_entry: (tail.term, tail.index),
             voters: self.consensus.state.voters.clone(),
             is_leader: self.is_leader(),
-            is_intake_closed: self.consensus.state.phase != Phase::Open,
+            is_intake_closed: self.is_intake_closed(),
         })
+    }
+
+    pub fn is_intake_closed(&self) -> bool {
+        self.consensus.state.phase != Phase::Open
     }
 
     /// Returns whether the applied state of a shard has any report.

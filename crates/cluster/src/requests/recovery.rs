@@ -30,6 +30,8 @@ const GAP_WAIT_MS: u64 = 8000;
 const ROUND_DELAY_MS: u64 = 100;
 /// The time in which a node that is up answers the first ping.
 const CONNECTION_DELAY_MS: u64 = 3000;
+/// A node that has found a fork starts a run after each such time without a leader of the metadata.
+const LEADERLESS_INTERVAL_MS: u64 = 20_000;
 
 #[derive(Default)]
 pub(crate) struct RecoveryCoordinator {
@@ -40,6 +42,8 @@ pub(crate) struct RecoveryCoordinator {
     /// The runs that wait for their next round, each with its time.
     delayed: Vec<(u64, Run)>,
     key_counts: BTreeMap<(Epoch, ShardId), u64>,
+    /// The last time at which no automatic run was needed, or one was running.
+    last_settled_ms: u64,
 }
 
 /// What decides whether a round can start, and with which nodes.
@@ -48,6 +52,8 @@ pub(crate) struct RecoveryInputs<'a> {
     pub peers: &'a PeerTable,
     /// False on a node that has just started, and has not heard every peer that is up.
     pub is_verified: bool,
+    /// True if this node has found a fork that the metadata does not record yet.
+    pub has_found_fork: bool,
 }
 
 /// One command of the operator.
@@ -173,6 +179,27 @@ impl RecoveryCoordinator {
         for (_, run) in due.collect::<Vec<_>>() {
             self.start_round(context, inputs, run);
         }
+        self.poll_automatic_run(context, inputs);
+    }
+
+    /// A witness leaves its branch of a fork, so one more lost disk takes the metadata group's
+    /// majority. The run changes nothing unless every member is up and confirms that.
+    fn poll_automatic_run(&mut self, context: &mut Context, inputs: &RecoveryInputs) {
+        let now_ms = context.now_ms();
+        let is_needed = inputs.has_found_fork
+            && context.has_report_log
+            && (inputs.peers.find_leader(RaftGroupId::Metadata, now_ms)).is_none()
+            && self.calls.len() + self.loads.len() + self.delayed.len() == 0;
+        if !is_needed {
+            self.last_settled_ms = now_ms;
+        } else if now_ms >= self.last_settled_ms + LEADERLESS_INTERVAL_MS {
+            let scope = Scope {
+                is_automatic: true,
+                ..Scope::default()
+            };
+            let log_result = |result| tracing::info!(?result, "an automatic recovery has ended");
+            self.start_run(context, inputs, scope, Box::new(log_result));
+        }
     }
 
     /// Continues once every request of the stage has its response. After any failure, the next
@@ -218,11 +245,11 @@ impl RecoveryCoordinator {
                     inspected.as_deref(),
                     &mut context.rng,
                 ) {
-                    Ok(promotion) => self.promote_survivors(
-                        context,
-                        run,
-                        vec![(RaftGroupId::Metadata, promotion)],
-                    ),
+                    Ok(promotion) => {
+                        run.scope.has_promoted = true;
+                        let promotions = vec![(RaftGroupId::Metadata, promotion)];
+                        self.promote_survivors(context, run, promotions)
+                    }
                     Err(error) => run.reject_command(error),
                 }
             }

@@ -1,5 +1,6 @@
 //! What a node does when a leader or a candidate lacks an entry that its replica has committed.
 
+use super::fork::UNKNOWN_NODE;
 use super::{RollbackDetector, RollbackScope};
 use crate::ids::RaftGroupId;
 
@@ -24,10 +25,8 @@ impl RollbackDetector {
             .filter(|&&other| other == group || group == RaftGroupId::Metadata)
             .filter_map(|other| other.epoch())
             .filter(|&epoch| group.epoch().is_some() || state.tombstone.has_started(epoch));
-        for node in self.list_suspects() {
-            let found_forks = state.rollback.found_forks.entry(node);
-            found_forks.or_default().extend(epochs.clone());
-        }
+        let found_forks = state.rollback.found_forks.entry(UNKNOWN_NODE);
+        found_forks.or_default().extend(epochs);
         scope.state.request_save();
         if !is_from_leader {
             self.forked_groups.insert(group);

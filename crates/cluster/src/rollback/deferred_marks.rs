@@ -1,7 +1,8 @@
-//! Marks the epochs of a vote that neither a witness nor the report log has verified.
+//! Marks the epochs whose log has a gap, and those of the votes that release 0.4.0-dev has cast
+//! after a timeout.
 //!
-//! The disk is probably current, and the witness can still prove that. So the mark waits for the
-//! epoch's close. The peers store the record of the vote too, in case this node is down by then.
+//! That release deferred their marks until the close, since a witness could still verify the disk.
+//! The peers store the record of such a vote too, in case its node is down by then.
 
 use std::collections::BTreeSet;
 
@@ -10,7 +11,7 @@ use asterism_protocol::Epoch;
 
 use super::fork::UNKNOWN_NODE;
 use super::{RollbackDetector, RollbackScope};
-use crate::message::{RollbackRisk, UnverifiedVote};
+use crate::message::RollbackRisk;
 use crate::metadata::{EpochRecord, Metadata, RebuildChange};
 
 const REQUEST_INTERVAL_MS: u64 = 1000;
@@ -97,29 +98,8 @@ impl RollbackDetector {
     }
 }
 
-impl RollbackScope<'_> {
-    /// Describes a vote whose `epochs` are complete unless `required_count` of `witnesses` have
-    /// entries that the voters lack.
-    pub(super) fn create_unverified_vote(
-        &self,
-        epochs: BTreeSet<Epoch>,
-        witnesses: &BTreeSet<NodeId>,
-        required_count: usize,
-    ) -> UnverifiedVote {
-        let get_disk_id = |node| Some(self.state.current.peer_disks.get(node)?.last()?.disk_id);
-        UnverifiedVote {
-            epochs,
-            witnesses: witnesses
-                .iter()
-                .map(|node| (*node, get_disk_id(node)))
-                .collect(),
-            required_count,
-        }
-    }
-}
-
 /// Every voter of an unverified majority has restarted, so only the trace of a copy points to one.
-fn select_suspect(node: NodeId, risk: RollbackRisk) -> NodeId {
+pub(super) fn select_suspect(node: NodeId, risk: RollbackRisk) -> NodeId {
     match risk {
         RollbackRisk::Copied => node,
         _ => UNKNOWN_NODE,

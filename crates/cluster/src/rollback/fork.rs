@@ -15,8 +15,7 @@ use super::check::list_shorter_logs;
 use super::logged_epochs::select_marked_epochs;
 use super::{RollbackDetector, RollbackScope};
 use crate::ids::{DiskId, LogId, RaftGroupId};
-use crate::log::LogTail;
-use crate::message::{Ping, RollbackPing, RollbackRisk, UnverifiedVote, UnwitnessedStart};
+use crate::message::{Ping, RollbackPing, RollbackRisk, UnwitnessedStart};
 use crate::node_state::PeerDisk;
 
 const MAX_UNWITNESSED_START_COUNT: usize = 8;
@@ -27,8 +26,8 @@ pub(super) const UNKNOWN_NODE: NodeId = NodeId(0);
 
 /// The metadata leader marks the epochs of this cause incomplete.
 pub(super) fn create_fork_cause(node: NodeId, epochs: &BTreeSet<Epoch>) -> Cause {
-    let message = "A node voted with an old or unverified copy of its disk while its witnesses \
-                   were down, so reports and operator commands from that time may be lost";
+    let message = "A node has voted with an old copy of its disk, or after a restart that no peer and \
+                   no report log could verify, so reports and operator commands may be lost";
     Cause::new(CauseCode::OldDiskVoted, message)
         .with_nodes(Some(node).filter(|&node| node != UNKNOWN_NODE))
         .with_epochs(epochs.iter().copied())
@@ -41,8 +40,6 @@ impl RollbackDetector {
         &mut self,
         scope: &mut RollbackScope,
         group: RaftGroupId,
-        known_tail: Option<LogTail>,
-        unverified_vote: Option<UnverifiedVote>,
     ) -> bool {
         let start_ms = self.get_start_ms(scope, 0);
         let mut saved_starts = scope.get_saved_starts().iter();
@@ -72,8 +69,7 @@ impl RollbackDetector {
         }
         let start = starts.last_mut().expect("a missing record was added");
         start.witnesses.extend(witnesses);
-        start.groups.entry(group).or_insert(known_tail);
-        (start.unverified_votes).extend(unverified_vote.map(|vote| (group, vote)));
+        start.groups.entry(group).or_default();
         scope.state.request_save();
         false
     }
@@ -184,20 +180,8 @@ impl RollbackDetector {
         starts.sort_by_cached_key(|(node, start)| {
             (scope.list_forgotten_logs(*node, start)).is_none_or(|logs| logs.is_empty())
         });
-        let missed_starts =
-            (starts.iter()).filter(|(_, start)| start.witnesses.contains(&scope.context.node_id));
-        self.unwitnessed_voters
-            .extend(missed_starts.map(|(node, _)| *node));
         for (node, start) in starts {
             self.inspect_unwitnessed_start(scope, *node, start);
-        }
-    }
-
-    /// Returns the nodes that can have caused a fork which no log position attributes to one of them.
-    pub(super) fn list_suspects(&self) -> BTreeSet<NodeId> {
-        match self.unwitnessed_voters.is_empty() {
-            true => [UNKNOWN_NODE].into(),
-            false => self.unwitnessed_voters.clone(),
         }
     }
 
@@ -216,9 +200,10 @@ impl RollbackDetector {
         let Some(mut lossy_logs) = scope.list_forgotten_logs(node, start) else {
             return;
         };
-        let suspects = match lossy_logs.is_empty() {
-            true => self.list_suspects(),
-            false => [node].into(),
+        // Without a saved position, any of the voters may be the old one.
+        let suspect = match lossy_logs.is_empty() {
+            true => UNKNOWN_NODE,
+            false => node,
         };
         let (boot_id, disk) = (self.boot_id, scope.get_peer_disk_mut(node, start.disk_id));
         let disk = disk.expect("the disk was found above");
@@ -242,7 +227,7 @@ impl RollbackDetector {
         let mut new_groups: BTreeSet<_> = start.groups.keys().copied().collect();
         new_groups.retain(|&group| known_groups.insert(group));
         if is_new_fork {
-            scope.record_fork(&suspects, start, &lossy_logs);
+            scope.record_fork(suspect, start, &lossy_logs);
         }
         if new_groups.contains(&RaftGroupId::Metadata) {
             scope.sync.forget_metadata(scope.context, scope.state);
@@ -342,12 +327,7 @@ impl RollbackScope<'_> {
         })
     }
 
-    fn record_fork(
-        &mut self,
-        nodes: &BTreeSet<NodeId>,
-        start: &UnwitnessedStart,
-        lossy_logs: &[LogId],
-    ) {
+    fn record_fork(&mut self, node: NodeId, start: &UnwitnessedStart, lossy_logs: &[LogId]) {
         // This node no longer has the log of an epoch that the lost history has closed. Neither
         // does the record show an epoch that only the lost history has created.
         let closed_epochs = self.results.iterate_stored().map(|result| result.epoch);
@@ -364,15 +344,13 @@ impl RollbackScope<'_> {
         });
         let epochs: BTreeSet<_> = epochs.chain(other_epochs).collect();
         tracing::error!(
-            ?nodes,
+            %node,
             ?epochs,
             "a node has voted with an old copy of its disk; reports of these epochs are lost"
         );
         (self.state.current.computed_results).retain(|result| !epochs.contains(&result.epoch));
         let found_forks = &mut self.state.current.rollback.found_forks;
-        for &node in nodes {
-            found_forks.entry(node).or_default().extend(&epochs);
-        }
+        found_forks.entry(node).or_default().extend(&epochs);
         self.state.request_save();
     }
 

@@ -13,6 +13,7 @@ use asterism_shard::{Position, ShardId};
 
 use super::store_scan::StoreContent;
 use super::{RollbackDetector, RollbackScope};
+use crate::facts::LoggedFacts;
 use crate::history::Timelines;
 use crate::ids::RaftGroupId;
 use crate::metadata::{EpochRecord, Metadata, RebuildChange};
@@ -54,13 +55,33 @@ impl RollbackDetector {
             let record = (scope.get_known_metadata()).and_then(|known| known.epochs.get(&epoch));
             record.is_some_and(|record| record.state == EpochState::Closing)
         };
-        (content.closes.iter()).all(|&epoch| scope.is_close_known(epoch) || is_closing(epoch))
+        self.is_snapshot_covered(scope, &content.facts)
+            && (content.closes.iter())
+                .all(|&epoch| scope.is_close_known(epoch) || is_closing(epoch))
             && live_epochs.all(|(epoch, record)| {
                 scope.is_close_known(epoch) || has_recorded_objects(content, epoch, record)
             })
             && (content.streams.iter()).all(|(&epoch, streams)| {
                 scope.is_close_known(epoch) || self.are_streams_covered(scope, epoch, streams)
             })
+    }
+
+    /// Otherwise a witness may have a key or a command that the voters lack.
+    fn is_snapshot_covered(&self, scope: &RollbackScope, facts: &LoggedFacts) -> bool {
+        let Some(snapshot) = &facts.snapshot else {
+            return facts.sequence == 0;
+        };
+        // A node that has read the metadata has that group's proof already.
+        scope.sync.metadata().is_some()
+            || (snapshot.position)
+                .is_none_or(|position| self.has_position(scope, RaftGroupId::Metadata, &position))
+    }
+
+    /// Returns whether this node or a voter that has answered has the entry of `group` at `position`.
+    fn has_position(&self, scope: &RollbackScope, group: RaftGroupId, position: &Position) -> bool {
+        let mut timelines = self.quarantine.iterate_timelines(group);
+        timelines.any(|timelines| timelines.contains(position))
+            || self.get_log_timelines(scope, group).contains(position)
     }
 
     fn are_streams_covered(
@@ -80,10 +101,7 @@ impl RollbackDetector {
                     || position.generation == record.generation
                         && !scope.state.current.replicas.contains_key(&group)
             });
-            let mut timelines = self.quarantine.iterate_timelines(group);
-            is_irrelevant
-                || timelines.any(|timelines| timelines.contains(&position))
-                || self.get_log_timelines(scope, group).contains(&position)
+            is_irrelevant || self.has_position(scope, group, &position)
         };
         let mut summaries = streams.values().map(|end| end.summary.as_ref());
         (record.is_some() || self.quarantine.has_peer_replica(epoch))

@@ -5,11 +5,11 @@
 //! for the witnesses that matter, and catches up before it votes (`quarantine`). The report log can
 //! take their place (`store_scan`, `log_proof`).
 //!
-//! After 8 minutes the node votes without either, and records that. If a witness later proves a
-//! rollback, the history has forked (`fork`, `comparison`). If none returns, the epochs that the log
-//! does not cover are marked (`deferred_marks`).
+//! No timeout ends that wait, only `recover`. If the witnesses may have forgotten too, an epoch without
+//! a log is marked (`unlogged_marks`). A disk that lacks only entries of which the log knows nothing
+//! does vote. If a witness later proves that rollback, the history has forked (`fork`, `comparison`).
 //!
-//! See `journal/rollback-detection.md` and `journal/timelines.md`.
+//! See `journal/rollback-detection.md`, `journal/timelines.md` and `journal/votes-without-a-timeout.md`.
 
 mod abandoned;
 mod check;
@@ -20,11 +20,13 @@ mod log_proof;
 mod logged_epochs;
 mod quarantine;
 mod store_scan;
+mod unlogged_marks;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use asterism_cluster_api::{Cause, NodeId};
 use asterism_protocol::Epoch;
+use asterism_storage::FormatVersion;
 use rand::RngExt;
 
 use self::quarantine::{PeerRun, Quarantine};
@@ -38,6 +40,7 @@ use crate::metadata::Tombstone;
 use crate::metadata_sync::MetadataSync;
 use crate::node_state::NodeState;
 use crate::peers::PeerTable;
+use crate::recovery::Generation;
 use crate::replica::ReplicaSet;
 use crate::state_file::StateFile;
 use crate::tuning::TICK_INTERVAL_MS;
@@ -68,6 +71,16 @@ pub(crate) struct RollbackDetector {
     /// The logs of the replicas as the node found them, with the closed epochs at that time.
     boot_logs: BTreeMap<RaftGroupId, LogSummary>,
     boot_tombstone: Tombstone,
+    /// The last version of the metadata that the disk had seen then.
+    boot_version: u64,
+    /// True if the files are those of `init`, or release 0.3 has left them in place. Each node of a new
+    /// cluster, and the only node of an upgraded one, starts so without a witness.
+    is_first_start: bool,
+    /// True if running peers have shown that the replica of the metadata has forgotten no commit, or
+    /// `recover` has combined it with the report log.
+    is_metadata_vouched: bool,
+    /// When the first mark needed the time of the randomness service.
+    service_wait_start_ms: Option<u64>,
     quarantine: Quarantine,
     scan: store_scan::StoreScan,
     replay_requests: BTreeMap<Epoch, log_proof::ReplayRequest>,
@@ -81,8 +94,6 @@ pub(crate) struct RollbackDetector {
     has_resolved_fork: bool,
     /// The groups in which a candidate has lacked a committed entry of this node's replica.
     forked_groups: BTreeSet<RaftGroupId>,
-    /// The nodes of which this process has heard that they voted without this node's check.
-    unwitnessed_voters: BTreeSet<NodeId>,
     /// When the mark of each unverified epoch may be requested again.
     mark_requests_ms: BTreeMap<Epoch, u64>,
     /// For each found fork and logged epoch, its first `replay_count` and when the next request is due.
@@ -101,6 +112,12 @@ impl RollbackDetector {
             boot_positions,
             boot_logs,
             boot_tombstone: state.tombstone.clone(),
+            boot_version: state.bootstrapped_version,
+            // Release 0.1 has recorded no origin, so its files look like copies.
+            is_first_start: state.clock.is_none()
+                || state.cluster_version == FormatVersion::V1
+                || state.cluster_version < FormatVersion::V5
+                    && state.rollback.risk != RollbackRisk::Copied,
             ..Self::default()
         }
     }
@@ -119,6 +136,11 @@ impl RollbackDetector {
         self.is_verified
     }
 
+    /// Returns false if this node's metadata may be older than the report log's.
+    pub fn is_metadata_vouched(&self) -> bool {
+        self.is_metadata_vouched
+    }
+
     pub fn handle_tick(&mut self, scope: &mut RollbackScope) {
         self.tick_count += 1;
         self.is_verified = self.is_verified
@@ -126,6 +148,7 @@ impl RollbackDetector {
             || scope.peers.have_all_verified(self.boot_id);
         (scope.state.current).record_own_positions(scope.replicas.get_log_positions());
         self.tick_quarantine(scope);
+        self.is_metadata_vouched |= self.is_recovered(scope, RaftGroupId::Metadata);
         self.tick_deferred_marks(scope);
         self.prune_rollback_record(scope);
     }
@@ -218,6 +241,13 @@ impl RollbackDetector {
             .map(|replica| replica.get_log_tail())
             .or_else(boot_tail)
             .unwrap_or_default()
+    }
+
+    /// Returns whether `recover` has continued `group` since this start.
+    fn is_recovered(&self, scope: &RollbackScope, group: RaftGroupId) -> bool {
+        let boot_term = self.boot_logs.get(&group).map_or(0, |log| log.tail.term);
+        let generation = (scope.replicas.get(&group)).and_then(|replica| replica.get_generation());
+        generation > Some(Generation::from_counter(boot_term))
     }
 
     /// Must follow each removal of a replica.

@@ -5,14 +5,14 @@
 //! that have answered has the entry, and the replica supports only a leader whose log is as recent
 //! as all of theirs. Once its own log is, it is an ordinary voter again.
 //!
-//! The wait also ends once the report log shows that nothing is missing, or after a timeout.
+//! The wait also ends once the report log shows that nothing is missing, or when `recover` removes
+//! the absent voters. It has no timeout.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use asterism_cluster_api::{Cause, CauseCode, NodeId};
 use asterism_protocol::Epoch;
-use asterism_storage::FormatVersion;
 
 use super::{RollbackDetector, RollbackScope};
 use crate::history::Timelines;
@@ -21,13 +21,8 @@ use crate::log::LogTail;
 use crate::message::{Evidence, Ping, RaftMessage, RollbackRisk};
 use crate::metadata::Metadata;
 use crate::node_state::NodeState;
+use crate::recovery::Generation;
 
-/// P3 allows 10 minutes. The rest is for the elections, the replay of the logs and the reveal.
-const WITNESS_TIMEOUT_MS: u64 = 8 * 60_000;
-/// How long the marks wait for the time of the randomness service, which no node has at its start.
-const SERVICE_TIMEOUT_MS: u64 = 5000;
-/// Bounds the marks for the epochs that a copy has missed.
-const MAX_MARKED_EPOCH_COUNT: u32 = 256;
 /// Bounds the size of a ping. The replay checks the positions of earlier timelines.
 const MAX_EVIDENCE_TIMELINE_COUNT: usize = 8;
 /// Lets a node that was paused read the pings that arrived meanwhile.
@@ -40,22 +35,15 @@ pub(super) struct Quarantine {
     unverified_peers: BTreeSet<NodeId>,
     /// The first nonempty log that each peer has reported. Its later entries were not forgotten.
     first_tails: BTreeMap<(NodeId, RaftGroupId), LogTail>,
-    /// The total time for which enough nodes have been up for P3 to apply.
-    majority_duration_ms: u64,
-    /// The time of the last tick, if they were up then.
-    majority_tick_ms: Option<u64>,
-    has_timed_out: bool,
     /// The metadata version at the last tick, if [`RollbackDetector::is_store_covered`] held then. A
     /// later version may assign other replicas.
     covered_version: Option<u64>,
     /// True once a message has come for a replica of this disk. A replica that was replaced gets
     /// none, so it cannot vote, and must not tell its witnesses that it did.
     has_received_message: bool,
-    /// When the first group was found to be unverifiable.
-    service_wait_start_ms: Option<u64>,
-    /// The nodes that a replica waits for.
-    awaited_nodes: BTreeSet<NodeId>,
-    /// The voters of each shard at its first check for a gap. One that joins later has no replica at
+    /// The witnesses for which each replica waits.
+    awaited_nodes: BTreeMap<RaftGroupId, BTreeSet<NodeId>>,
+    /// The voters of each group when it first needed a proof. One that joins later has no replica at
     /// its first answer, although it has lost none.
     first_voters: BTreeMap<RaftGroupId, BTreeSet<NodeId>>,
     /// The first metadata that this process has read from its group.
@@ -72,6 +60,17 @@ impl Quarantine {
                 records.is_some_and(|(initial, current)| current.log.shares_gap_with(&initial.log))
             },
         )
+    }
+
+    /// Returns whether the epoch of `group` was created after this start, or after a recovery that
+    /// follows `boot_version`, the last version of the metadata on the disk.
+    fn is_later_group(&self, group: RaftGroupId, boot_version: u64) -> bool {
+        (self.initial_metadata.as_ref().zip(group.epoch())).is_some_and(|(initial, epoch)| {
+            initial.epochs.get(&epoch).is_none_or(|record| {
+                Generation::from_counter(record.created_version)
+                    > Generation::from_counter(boot_version)
+            })
+        })
     }
 
     /// Iterates over the timelines of the voters of `group` that have answered.
@@ -109,7 +108,7 @@ impl PeerRun {
 enum Participation {
     /// The voters that have answered are no majority.
     None,
-    /// The replica waits for these witnesses, or without any until its unwitnessed start is saved.
+    /// The replica waits for these witnesses, or without any until a record or a mark is saved.
     Waiting(BTreeSet<NodeId>),
     /// The replica must not lead, or support a leader whose log ends before this.
     CatchingUp(LogTail),
@@ -176,46 +175,22 @@ impl RollbackDetector {
         state.rollback.risk == RollbackRisk::None || self.admitted_groups.contains(&group)
     }
 
-    pub fn awaited_nodes(&self) -> &BTreeSet<NodeId> {
+    pub fn awaited_nodes(&self) -> &BTreeMap<RaftGroupId, BTreeSet<NodeId>> {
         &self.quarantine.awaited_nodes
     }
 
-    pub(super) fn describe_witness_wait(&self, state: &NodeState) -> Option<Cause> {
-        let (nodes, node_id) = (&self.quarantine.awaited_nodes, state.node_id);
-        let message = format!(
-            "Node {node_id} does not vote for up to 8 minutes, because only nodes that are down can \
-             show whether its disk is an old copy"
-        );
-        (!nodes.is_empty())
-            .then(|| Cause::new(CauseCode::WitnessMissing, message).with_nodes(nodes.clone()))
+    pub fn list_witnesses(&self) -> BTreeSet<NodeId> {
+        (self.quarantine.awaited_nodes.values().flatten().copied()).collect()
     }
 
-    /// Returns the epochs that may have lost reports if this disk lacks entries of `group`.
-    fn list_unverified_epochs(&self, scope: &RollbackScope, group: RaftGroupId) -> BTreeSet<Epoch> {
-        let mut epochs = BTreeSet::from_iter(group.epoch());
-        let replica = scope.replicas.get(&group);
-        // The metadata of an old copy may lack the later epochs, and then creates them again.
-        if let Some(metadata) = replica.and_then(|replica| replica.metadata.as_ref()) {
-            // The latest clock counts: one that is ahead adds marks, but one that is behind hides a loss.
-            let other_ms = self.start_ms.max(scope.read_service_time());
-            let unix_ms = scope.context.now.unix_ms.max(other_ms.unwrap_or(0));
-            let last_epochs = metadata.settings.get_epochs_at(unix_ms);
-            let later_epochs = metadata
-                .settings
-                .iterate_entries(last_epochs)
-                .flat_map(|last| {
-                    let next_epoch = metadata.next_epoch.get(last.schedule_id());
-                    (next_epoch.max(last.saturating_sub(MAX_MARKED_EPOCH_COUNT)))
-                        .iterate_through(last)
-                });
-            // With a report log, the store has the key of each such epoch that has taken a report.
-            let later_epochs = later_epochs.filter(|_| !metadata.facts.is_enabled);
-            let live_epochs = metadata.iterate_live_epochs().map(|(epoch, _)| epoch);
-            epochs.extend(live_epochs.chain(later_epochs));
-            let state = &scope.state.current;
-            epochs.retain(|&epoch| epoch <= last_epochs && !state.tombstone.contains(epoch));
-        }
-        epochs
+    pub(super) fn describe_witness_wait(&self, state: &NodeState) -> Option<Cause> {
+        let (nodes, node_id) = (self.list_witnesses(), state.node_id);
+        let message = format!(
+            "Node {node_id} does not vote, because only nodes that are down can show \
+             whether its disk is an old copy"
+        );
+        (!nodes.is_empty())
+            .then(|| Cause::new(CauseCode::WitnessMissing, message).with_nodes(nodes))
     }
 
     pub(super) fn tick_quarantine(&mut self, scope: &mut RollbackScope) {
@@ -235,36 +210,19 @@ impl RollbackDetector {
         self.quarantine.covered_version = self
             .is_store_covered(scope)
             .then(|| scope.sync.get_version());
-        let mut awaited_nodes = BTreeSet::new();
-        let mut has_majority = scope.replicas.is_empty();
+        let mut awaited_nodes = BTreeMap::new();
         for group in scope.replicas.keys().copied().collect::<Vec<_>>() {
-            let participation = self.update_participation(scope, group);
-            has_majority |= !matches!(participation, Participation::None);
-            if let Participation::Waiting(nodes) = participation {
-                awaited_nodes.extend(nodes);
+            if let Participation::Waiting(nodes) = self.update_participation(scope, group)
+                && !nodes.is_empty()
+            {
+                awaited_nodes.insert(group, nodes);
             }
         }
-        let mut peers = scope.peers.addresses().keys();
-        has_majority &= peers.any(|&node| scope.peers.is_up(node, now_ms));
-        let quarantine = &mut self.quarantine;
-        if let Some(tick_ms) = quarantine.majority_tick_ms.filter(|_| has_majority) {
-            quarantine.majority_duration_ms += now_ms - tick_ms;
-        }
-        quarantine.majority_tick_ms = has_majority.then_some(now_ms);
-        let is_new_wait = quarantine.awaited_nodes.is_empty();
-        quarantine.awaited_nodes = awaited_nodes;
-        let risk = scope.state.current.rollback.risk;
-        if quarantine.majority_duration_ms >= WITNESS_TIMEOUT_MS && !quarantine.has_timed_out {
-            quarantine.has_timed_out = true;
-            let nodes = &quarantine.awaited_nodes;
+        let earlier_nodes = std::mem::replace(&mut self.quarantine.awaited_nodes, awaited_nodes);
+        if earlier_nodes.is_empty() && !self.quarantine.awaited_nodes.is_empty() {
             tracing::warn!(
-                ?nodes,
-                "the wait for the witnesses of this disk has timed out"
-            );
-        } else if is_new_wait && !quarantine.awaited_nodes.is_empty() {
-            tracing::warn!(
-                nodes = ?quarantine.awaited_nodes,
-                ?risk,
+                nodes = ?self.list_witnesses(),
+                risk = ?scope.state.current.rollback.risk,
                 "only nodes that are down can show whether this disk is an old copy; waiting for them"
             );
         }
@@ -296,7 +254,6 @@ impl RollbackDetector {
         if !members.has_quorum_without(&missing_nodes) {
             return Participation::None;
         }
-        let has_wait_ended = self.quarantine.has_timed_out;
         let is_logged = scope.is_fully_logged(group);
         let own_tail = self.get_log_tail(scope, group);
         let highest_tail = self.get_highest_tail(group).max(own_tail);
@@ -310,34 +267,20 @@ impl RollbackDetector {
             .map(|tail| tail.min(voter_tail))
             .fold(self.get_required_tail(group), LogTail::max);
         let mut participation = Participation::Full;
-        let mut lost_nodes = BTreeSet::new();
-        // A leader shows that the group has a majority that this copy is not needed for.
-        // With a report log, the replay shows what the lost replica of a witness had.
-        if scope.state.current.rollback.risk == RollbackRisk::Copied
-            && !is_logged
-            && (scope.peers.find_leader(group, scope.context.now_ms())).is_none()
-            && !scope.is_future_shard(group)
-        {
-            let mut awaited_nodes = missing_nodes.clone();
-            for node in &(&members.voters & &members.holders) - &missing_nodes {
-                let is_covered = self.get_non_voter_tail(scope, node, group) <= Some(voter_tail);
-                match scope.has_lost_replica(node, group, is_covered) {
-                    Some(true) => _ = lost_nodes.insert(node),
-                    Some(false) => {}
-                    None => _ = awaited_nodes.insert(node),
-                }
-            }
-            if !has_wait_ended
-                && !awaited_nodes.is_empty()
-                && members.is_quorum(&(&awaited_nodes | &lost_nodes))
-            {
-                return Participation::Waiting(awaited_nodes);
-            }
+        let mut partners = self.list_possible_partners(scope, group, &members);
+        let needs_proof = scope.is_quarantined() && members.can_commit_with(&partners);
+        if needs_proof {
+            (self.quarantine.first_voters.entry(group)).or_insert_with(|| members.voters.clone());
         }
-        if scope.is_quarantined() && !has_wait_ended && !members.holders.is_empty() {
+        // No peer can show what such a majority has forgotten.
+        partners.retain(|&node| self.may_have_forgotten(scope, node, group, &members, voter_tail));
+        let is_unverifiable = needs_proof && members.can_commit_with(&partners);
+        if scope.is_quarantined() && !members.holders.is_empty() {
             let mut witnesses = missing_nodes.clone();
             witnesses.retain(|&node| !self.is_witness_excluded(scope, node));
-            let required_tail = match members.is_quorum(&witnesses) {
+            let avoids_mark =
+                !is_logged && !is_unverifiable && members.is_quorum(&(&witnesses | &partners));
+            let required_tail = match members.is_quorum(&witnesses) || avoids_mark {
                 false => required_tail,
                 // The log of any voter may be the one that covers the store.
                 true if is_logged
@@ -352,59 +295,33 @@ impl RollbackDetector {
             }
         }
         if let Some(epoch) = group.epoch() {
-            let mut partners = self.list_possible_partners(scope, &members);
-            let needs_replay = scope.is_quarantined() && members.can_commit_with(&partners);
-            if needs_replay {
-                (self.quarantine.first_voters.entry(group))
-                    .or_insert_with(|| members.voters.clone());
-            }
-            // No peer can show what such a majority has forgotten, and neither can a log with a gap.
-            partners.retain(|&node| self.may_have_forgotten(scope, node, group, &members));
-            let is_unverifiable = needs_replay
-                && members.can_commit_with(&partners)
-                && self.quarantine.has_initial_gap(scope, epoch);
-            if needs_replay && !self.poll_replay(scope, epoch)
-                || is_unverifiable && !self.poll_unverified_record(scope, epoch)
+            let has_gap = is_unverifiable && self.quarantine.has_initial_gap(scope, epoch);
+            if needs_proof && !self.poll_replay(scope, epoch)
+                || has_gap && !self.poll_unverified_record(scope, epoch)
             {
                 return Participation::Waiting(BTreeSet::new());
             }
         }
-        // After the wait, all that the voters have is known, so a witness can compare its log.
-        let known_tail = has_wait_ended.then_some(highest_tail);
-        let can_vote = self.quarantine.has_received_message || !scope.is_quarantined();
-        // Witnesses that have lost their replicas cannot return, so only the mark remains.
-        let is_lost = members.is_quorum(&lost_nodes);
-        let is_unverified =
-            is_lost || has_wait_ended && members.is_quorum(&(&missing_nodes | &lost_nodes));
-        let mut unverified_vote = None;
-        if is_unverified && can_vote {
-            let now_ms = scope.context.now_ms();
-            let wait_start_ms = *self.quarantine.service_wait_start_ms.get_or_insert(now_ms);
-            if scope.read_service_time().is_none() && now_ms < wait_start_ms + SERVICE_TIMEOUT_MS {
-                return Participation::Waiting(BTreeSet::new());
-            } else if !scope.is_future_shard(group) {
-                let epochs = self.list_unverified_epochs(scope, group);
-                // A report log can still close its gap, and so show that nothing is lost.
-                if is_lost && !scope.context.has_report_log {
-                    let state = &mut scope.state.current;
-                    let known_epochs = state.rollback.found_forks.entry(state.node_id);
-                    known_epochs.or_default().extend(epochs);
-                    scope.state.request_save();
-                } else {
-                    let count = members.required_count.saturating_sub(lost_nodes.len());
-                    unverified_vote =
-                        Some(scope.create_unverified_vote(epochs, &missing_nodes, count));
-                }
-            }
-        }
-        if (members.is_quorum(&missing_nodes) || unverified_vote.is_some())
-            && !(can_vote
-                && self.record_unwitnessed_group(scope, group, known_tail, unverified_vote))
+        // A group without a majority gets no message, and `recover` chooses its marks.
+        let has_sender = self.raft_senders.iter().any(|&(other, _)| other == group);
+        if is_unverifiable
+            && !self.quarantine.is_later_group(group, self.boot_version)
+            && self.needs_unlogged_marks(scope, group, &partners)
+            && !((has_sender || members.is_sole_voter)
+                && self.poll_unlogged_marks(scope, group, members.is_sole_voter))
         {
             return Participation::Waiting(BTreeSet::new());
         }
-        // An unverified group is marked at the first message, so it must be examined again then.
-        if matches!(participation, Participation::Full) && (can_vote || !is_unverified) {
+        let can_vote = self.quarantine.has_received_message || !scope.is_quarantined();
+        if members.is_quorum(&missing_nodes)
+            && !(can_vote && self.record_unwitnessed_group(scope, group))
+        {
+            return Participation::Waiting(BTreeSet::new());
+        }
+        if group == RaftGroupId::Metadata {
+            self.is_metadata_vouched = scope.is_quarantined() && !needs_proof;
+        }
+        if matches!(participation, Participation::Full) {
             self.admitted_groups.insert(group);
         }
         participation
@@ -412,8 +329,18 @@ impl RollbackDetector {
 
     /// Returns the peers with which this node can have committed an entry that no check has covered.
     /// If all nodes have restarted, those are all peers.
-    fn list_possible_partners(&self, scope: &RollbackScope, members: &Members) -> BTreeSet<NodeId> {
+    fn list_possible_partners(
+        &self,
+        scope: &RollbackScope,
+        group: RaftGroupId,
+        members: &Members,
+    ) -> BTreeSet<NodeId> {
         let mut nodes = members.holders.clone();
+        // `recover` removes a voter although the others may lack its entries. A leader shows that
+        // the group has a majority without that voter and this replica.
+        if (scope.peers.find_leader(group, scope.context.now_ms())).is_none() {
+            nodes.extend((members.voters.iter()).filter(|&&node| scope.sync.is_removed(node)));
+        }
         nodes.retain(|&node| {
             let evidence = self.quarantine.evidence.get(&node);
             !evidence.is_some_and(|evidence| evidence.is_check_exact)
@@ -422,13 +349,15 @@ impl RollbackDetector {
         nodes
     }
 
-    /// Returns whether the voter `node` has answered from a disk that may be old, or without its replica.
+    /// Returns whether the voter `node` is removed, or has answered from a disk that may be old, or
+    /// without its replica. `voter_tail` is the most recent log of any voter.
     fn may_have_forgotten(
         &self,
         scope: &RollbackScope,
         node: NodeId,
         group: RaftGroupId,
         members: &Members,
+        voter_tail: LogTail,
     ) -> bool {
         let Quarantine {
             unverified_peers,
@@ -442,12 +371,25 @@ impl RollbackDetector {
             let tail = (ping.rollback.evidence.as_ref()).and_then(|own| own.log_tails.get(&group));
             !ping.rollback.is_quarantined && tail > Some(&LogTail::default())
         });
+        // A peer that has missed its promotion is never elected, so only a voter's log saves its entries.
+        let is_covered_learner = |first: &Evidence| {
+            let replica = scope.replicas.get(&group);
+            first.non_voter_logs.get(&group).is_some_and(|(id, tail)| {
+                replica.is_some_and(|own| own.voters().contains(id))
+                    && LogTail::default() < *tail
+                    && *tail <= voter_tail
+            })
+        };
+        let lacks_replica = |first: &Evidence| match first.log_tails.get(&group) {
+            Some(&tail) => tail == LogTail::default() && tail < voter_tail,
+            None => !is_covered_learner(first),
+        };
+        let was_voter = (first_voters.get(&group)).is_some_and(|voters| voters.contains(&node));
         members.voters.contains(&node)
-            && !is_admitted_voter
-            && (unverified_peers.contains(&node)
-                || (first_voters.get(&group)).is_some_and(|voters| voters.contains(&node))
-                    && (evidence.get(&node))
-                        .is_some_and(|first| !first.log_tails.contains_key(&group)))
+            && (scope.sync.is_removed(node)
+                || !is_admitted_voter
+                    && (unverified_peers.contains(&node)
+                        || was_voter && evidence.get(&node).is_some_and(lacks_replica)))
     }
 
     /// Returns `None` until the replica of `group` has replayed its changes of membership.
@@ -644,68 +586,7 @@ impl RollbackScope<'_> {
         self.state.current.rollback.risk != RollbackRisk::None
     }
 
-    fn read_service_time(&self) -> Option<u64> {
-        (self.randomness).read_service_time(self.peers, self.context.now_ms())
-    }
-
-    /// Returns whether the epoch of `group` has no reports, because it has started neither by any
-    /// node's clock nor by that of the randomness service.
-    fn is_future_shard(&self, group: RaftGroupId) -> bool {
-        let Some((epoch, metadata)) = group.epoch().zip(self.sync.metadata()) else {
-            return false;
-        };
-        let start_ms = metadata.settings.schedules().start_ms(epoch);
-        let mut peers = self.peers.addresses().keys();
-        let service_ms = self.read_service_time();
-        self.context.now.unix_ms < start_ms
-            && service_ms.is_some_and(|service_ms| service_ms < start_ms)
-            && !self.state.current.tombstone.has_started(epoch)
-            && peers.all(|&node| {
-                self.peers.get_last_ping(node).is_none_or(|(ping, _)| {
-                    ping.unix_ms < start_ms && !ping.tombstone.has_started(epoch)
-                })
-            })
-    }
-
     pub(super) fn get_evidence(&self, node: NodeId) -> Option<&Evidence> {
         self.peers.get_last_ping(node)?.0.rollback.evidence.as_ref()
-    }
-
-    /// Returns whether `witness` has lost its replica of `group`, and so what it could show, or
-    /// `None` while it has yet to start that replica. `is_covered` is false if it has a replica that
-    /// is no voter, with entries that every voter lacks.
-    fn has_lost_replica(
-        &self,
-        witness: NodeId,
-        group: RaftGroupId,
-        is_covered: bool,
-    ) -> Option<bool> {
-        let (ping, _) = self.peers.get_last_ping(witness)?;
-        // Release 0.1 sends no evidence.
-        let Some(evidence) = &ping.rollback.evidence else {
-            return Some(false);
-        };
-        // The witness may have missed its promotion, or have been removed or rebuilt. It is never
-        // elected, so the entries that only it has count as lost.
-        let log = evidence.non_voter_logs.get(&group);
-        let is_known_voter = log.is_some_and(|(id, tail)| {
-            (self.replicas.get(&group)).is_some_and(|replica| replica.voters().contains(id))
-                && *tail > LogTail::default()
-        });
-        // An exact check has compared this disk with a ping that is later than every entry which
-        // the witness lost before its process started.
-        if (is_known_voter
-            || evidence.is_check_exact && self.peers.get_version(witness) >= FormatVersion::V4)
-            && is_covered
-        {
-            return Some(false);
-        }
-        match (evidence.log_tails.get(&group), group.epoch()) {
-            (Some(&tail), _) => (tail > LogTail::default()).then_some(false),
-            (None, None) => Some(true),
-            (None, Some(epoch)) => {
-                (ping.tombstone.has_started(epoch)).then_some(!ping.tombstone.contains(epoch))
-            }
-        }
     }
 }

@@ -7,6 +7,7 @@ use asterism_protocol::Epoch;
 use asterism_report_log::{LogScanner, StoreRequest, StoreResponse, StreamEnd, StreamId};
 
 use crate::context::Context;
+use crate::facts::{FactLoader, LoggedFacts};
 use crate::store_calls::StoreContinuation;
 
 const CLOSE_PAGE_SIZE: usize = 1000;
@@ -18,6 +19,8 @@ pub(super) struct StoreContent {
     pub streams: BTreeMap<Epoch, BTreeMap<StreamId, StreamEnd>>,
     /// The epochs whose close has begun. Their streams may be deleted.
     pub closes: BTreeSet<Epoch>,
+    /// Has the last snapshot of the metadata.
+    pub facts: LoggedFacts,
 }
 
 #[derive(Default)]
@@ -29,13 +32,14 @@ pub(super) struct StoreScan {
     is_request_running: bool,
 }
 
-/// The closes come last, so an epoch that is deleted during the scan is among them.
+/// The closes follow the streams, so an epoch that is deleted during the scan is among them.
 #[derive(Default)]
 enum Step {
     #[default]
     FindEpoch,
     ScanEpoch(Epoch, LogScanner),
     ListCloses,
+    LoadSnapshot(FactLoader, StoreRequest),
     Finished,
 }
 
@@ -57,6 +61,7 @@ impl StoreScan {
             Step::FindEpoch => Some(create_listing("epochs", 1)),
             Step::ScanEpoch(_, scanner) => scanner.create_request(),
             Step::ListCloses => Some(create_listing("closes", CLOSE_PAGE_SIZE)),
+            Step::LoadSnapshot(_, request) => Some(request.clone()),
             Step::Finished => None,
         };
         if let Some(request) = request {
@@ -87,11 +92,21 @@ impl StoreScan {
                 let epochs = entries.iter().filter_map(|entry| parse_epoch(&entry.key));
                 self.content.closes.extend(epochs);
                 let step = match entries.len() < CLOSE_PAGE_SIZE {
-                    true => Step::Finished,
+                    true => start_snapshot_load(),
                     false => Step::ListCloses,
                 };
                 self.start_after = entries.pop().map(|entry| entry.key);
                 step
+            }
+            (Step::LoadSnapshot(mut loader, _), response) => {
+                match loader.handle_response(response) {
+                    Ok(Some(request)) => Step::LoadSnapshot(loader, request),
+                    Ok(None) => {
+                        self.content.facts = loader.facts;
+                        Step::Finished
+                    }
+                    Err(_) => start_snapshot_load(),
+                }
             }
             _ => unreachable!("the store answers a listing with entries"),
         };
@@ -106,6 +121,12 @@ impl StoreScan {
         self.start_after = self.start_after.take().max(Some(end_key));
         Step::FindEpoch
     }
+}
+
+/// A damaged snapshot ends the load without one.
+fn start_snapshot_load() -> Step {
+    let (loader, request) = FactLoader::start(LoggedFacts::default(), u64::MAX, None);
+    Step::LoadSnapshot(loader, request)
 }
 
 /// Parses the second component of `epochs/EPOCH/..` or `closes/EPOCH`.

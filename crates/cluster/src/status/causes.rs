@@ -193,6 +193,12 @@ impl Inspector<'_> {
             let node_count = self.peers.addresses().len() + 1;
             (self.find_erased_majority(node_count))
                 .unwrap_or_else(|| create_no_quorum_cause(up_peers.count() + 1, node_count))
+        } else if self.find_store_cause().is_some() || self.facts.is_log_awaited() {
+            Cause::new(
+                CauseCode::WitnessMissing,
+                "Nodes that have restarted together serve nothing until they have read the report \
+                 log, because only it can show whether their disks are old copies",
+            )
         } else {
             Cause::new(
                 CauseCode::StatusUnavailable,

@@ -92,7 +92,8 @@ impl Inspector<'_> {
             results: self.results.iterate_stored().collect(),
             unlogged_results: self.results.list_unlogged_results(),
             key_counts: key_counts.clone(),
-            awaited_nodes: self.rollback.awaited_nodes().clone(),
+            awaited_nodes: self.rollback.list_witnesses(),
+            waiting_groups: self.rollback.awaited_nodes().keys().copied().collect(),
             unreadable_epochs: self.replayer.list_unreadable_epochs(),
             version: Some(FormatVersion::CURRENT),
             is_store_empty: (self.context.store_calls.owner_check.is_empty())

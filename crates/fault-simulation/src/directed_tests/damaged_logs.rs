@@ -143,6 +143,9 @@ enum LostEntries {
     Last,
 }
 
+/// Without a report log, the restart of all nodes marks the epoch.
+const COMPLETE_AND_UNVERIFIED: (bool, bool) = (true, true);
+
 /// Node 1 loses the records since its last save of `node-state`, without a new mount, while its
 /// witnesses are down. `damage_marker` gets the marker's path and its content at that save. Returns
 /// whether epoch 0 counts every acknowledged report, and whether it is marked.
@@ -233,7 +236,7 @@ fn log_that_has_lost_its_marker_and_its_last_writes_waits_for_its_witnesses() {
                 20_000,
                 |disk, path, _| damage_marker(disk, path),
             );
-            assert_eq!(outcome, (true, false));
+            assert_eq!(outcome, COMPLETE_AND_UNVERIFIED);
         });
 }
 
@@ -242,9 +245,9 @@ fn restore_marker(disk: &MemoryDisk, path: &Path, old_marker: &[u8]) {
     marker.write_at(0, old_marker).unwrap();
 }
 
-/// The witnesses have not saved the lost positions, and return after the epoch has closed.
+/// The witnesses have not saved the lost positions, and return after the epoch has ended.
 #[test]
-fn loss_of_the_last_writes_marks_a_closed_epoch_when_a_late_witness_returns() {
+fn late_witness_restores_the_last_writes() {
     [false, true].into_par_iter().for_each(|is_snapshot| {
         let outcome = lose_last_writes(
             start_without_log,
@@ -259,12 +262,15 @@ fn loss_of_the_last_writes_marks_a_closed_epoch_when_a_late_witness_returns() {
                 }
             },
         );
-        assert_eq!(outcome, (false, true), "is_snapshot={is_snapshot}");
+        assert_eq!(
+            outcome, COMPLETE_AND_UNVERIFIED,
+            "is_snapshot={is_snapshot}"
+        );
     });
 }
 
 #[test]
-fn loss_of_the_last_entry_and_the_marker_marks_the_epoch_when_a_late_witness_returns() {
+fn late_witness_restores_the_last_entry_of_a_log_without_a_marker() {
     let outcome = lose_last_writes(
         start_without_log,
         LostEntries::Last,
@@ -273,7 +279,7 @@ fn loss_of_the_last_entry_and_the_marker_marks_the_epoch_when_a_late_witness_ret
             remove_marker(disk, path);
         },
     );
-    assert_eq!(outcome, (false, true));
+    assert_eq!(outcome, COMPLETE_AND_UNVERIFIED);
 }
 
 /// The disk equals one that has lost power before an entry arrived, so only the report log has it.
@@ -297,17 +303,12 @@ fn block_snapshot_without_the_last_entry_loses_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "P1: acknowledged reports are lost without a mark")]
-fn known_issue_block_snapshot_without_the_last_entry_is_not_marked() {
-    // An epoch that closes before its witness returns is marked.
-    let (is_complete, is_marked) = restore_snapshot_without_last_entry(|mut scenario| {
+fn late_witness_restores_the_last_entry_of_a_block_snapshot_without_a_log() {
+    let outcome = restore_snapshot_without_last_entry(|mut scenario| {
         scenario.schedule.length_s = 600;
         start_without_log(scenario)
     });
-    assert!(
-        is_complete || is_marked,
-        "P1: acknowledged reports are lost without a mark"
-    );
+    assert_eq!(outcome, COMPLETE_AND_UNVERIFIED);
 }
 
 /// A disk that has lost nothing takes the same path, and must cause no mark.
@@ -355,8 +356,9 @@ fn lost_marker_beside_unacknowledged_entries_marks_no_epoch() {
 /// The disk equals one whose process has crashed half a second earlier.
 #[test]
 fn rollback_of_the_last_second_loses_nothing() {
-    for start_cluster in [start_without_readers, start_without_log] {
-        let outcome = lose_last_writes(start_cluster, LostEntries::Several, 20_000, restore_marker);
-        assert_eq!(outcome, (true, false));
-    }
+    let lose_writes = |start_cluster: fn(Scenario) -> Simulation| {
+        lose_last_writes(start_cluster, LostEntries::Several, 20_000, restore_marker)
+    };
+    assert_eq!(lose_writes(start_without_readers), (true, false));
+    assert_eq!(lose_writes(start_without_log), COMPLETE_AND_UNVERIFIED);
 }

@@ -347,35 +347,6 @@ fn close_finds_commits_that_every_node_has_lost() {
     simulation.finish_exact_run();
 }
 
-#[test]
-fn reads_after_a_restart_wait_eight_minutes_in_all_for_the_store() {
-    // Beside a node that is down, the votes wait during the same minutes.
-    for last_downtime_ms in [100, 800_000] {
-        let mut simulation = start_loaded_epoch(0, 3, 900);
-        simulation.stop_faults();
-        simulation.run_for(16_000);
-        simulation.store.outage = Some(StoreOutage::Refused);
-        for (id, downtime_ms) in [(1, 100), (2, 100), (3, last_downtime_ms), (4, 100)] {
-            simulation.inject_crash(NodeId(id), downtime_ms);
-        }
-        for (delay_ms, expected) in [(420_000, false), (90_000, true)] {
-            simulation.run_for(delay_ms);
-            let process = simulation.hosts[&SURVIVOR].process.as_ref().unwrap().id;
-            let result = simulation.wait_for_reply(|simulation, reply| {
-                let query = ShardQuery::Counters;
-                simulation.read_shard(process, (EPOCH, ShardId(0)), query, |_, result| {
-                    reply(result)
-                })
-            });
-            assert_eq!(
-                result.unwrap().is_ok(),
-                expected,
-                "last_downtime_ms={last_downtime_ms}"
-            );
-        }
-    }
-}
-
 /// The store has the rebuild's marker, and the leader's write of it gets no response.
 #[test]
 fn reports_and_the_rebuild_resume_after_an_outage_that_hides_the_write_of_a_marker() {
@@ -410,7 +381,7 @@ fn close_waits_for_the_store() {
 
 /// Returns whether the lost nodes have acknowledged a report, and whether the epoch is marked.
 fn return_lost_majority(is_store_reachable: bool) -> (bool, bool) {
-    // Without the store, a majority waits 8 minutes for the node that is down.
+    // No timeout may let the majority go on without the node that is down.
     const WAIT_MS: u64 = 490_000;
     let mut simulation = start_loaded_epoch(0, 3, 640);
     simulation.stop_faults();

@@ -79,8 +79,7 @@ fn restore_nodes_before_the_store() -> Simulation {
 }
 
 #[test]
-#[should_panic(expected = "the nodes serve the setting of their old copies")]
-fn known_issue_restored_nodes_serve_their_old_settings_until_the_store_returns() {
+fn restored_nodes_serve_no_old_setting_before_the_store_returns() {
     let status = restore_nodes_before_the_store().fetch_status();
     assert!(
         status.is_none_or(|status| status.settings.drain_timeout_s == Some(7000)),

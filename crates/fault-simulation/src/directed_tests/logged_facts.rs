@@ -720,7 +720,10 @@ fn files_of_init_create_no_epoch_before_they_have_read_the_log() {
     }
     simulation.store.outage = Some(StoreOutage::Refused);
     simulation.run_for(12_000);
-    assert!(simulation.has_cause(NODES[0], CauseCode::FactsNotLogged));
+    let verdicts = NODES.map(|id| simulation.fetch_status_from(id).unwrap_err());
+    for code in [CauseCode::WitnessMissing, CauseCode::FactsNotLogged] {
+        assert!(verdicts.iter().any(|own| own.find_cause(code).is_some()));
+    }
     simulation.store.outage = None;
     simulation.run_for(2000);
     assert!(simulation.has_cause(NODES[0], CauseCode::RecoveryNeeded));

@@ -135,17 +135,23 @@ fn holder_with_older_metadata_serves_no_replaced_result_file() {
         let view = process.and_then(|process| process.view.epochs.get(&Epoch::new(0)));
         view.is_some_and(|view| view.restored_shard_count > Some(0))
     };
+    // The holder gets each version of the metadata later than the leader and the collector.
+    let leader = simulation
+        .fetch_status_from(COLLECTOR)
+        .unwrap()
+        .metadata
+        .leader;
+    let mut holders = [VICTIMS[1], SURVIVOR].into_iter();
+    let holder = holders.find(|&id| Some(id) != leader).unwrap();
+    simulation.network.bytes_per_ms.insert(holder, 100);
     let deadline_ms = simulation.now_ms + 30_000;
-    while !simulation
-        .hosts
-        .keys()
-        .any(|&id| is_restored(&simulation, id))
-    {
+    while !(simulation.hosts.keys()).any(|&id| is_restored(&simulation, id)) {
         assert!(simulation.now_ms < deadline_ms, "no file is restored");
         simulation.run_for(1);
     }
-    assert!(!is_restored(&simulation, VICTIMS[1]));
-    simulation.inject_pause(VICTIMS[1], 1000);
+    assert!(!is_restored(&simulation, holder));
+    simulation.inject_pause(holder, 1000);
+    simulation.network.bytes_per_ms.clear();
     simulation.run_for(300);
     assert!(is_restored(&simulation, COLLECTOR));
     let process = simulation.hosts[&COLLECTOR].process.as_ref().unwrap().id;
@@ -273,7 +279,6 @@ fn fast_clock_during_a_recovery_in_the_grace_period_does_not_cost_its_rest() {
 /// Starts the lost nodes again, and returns 10 s into epoch 1. That ends any partition.
 fn start_lost_majority(is_partitioned: bool) -> Simulation {
     // It has no readers, which would compare the counts of the two histories.
-    // The epoch outlasts the 8 minutes for which the restarted nodes wait for the survivor.
     let mut simulation = Simulation::new(create_scenario_without_log(600, 30));
     simulation.run_for(8000);
     let lost_hosts = VICTIMS.map(|id| {
@@ -296,23 +301,31 @@ fn start_lost_majority(is_partitioned: bool) -> Simulation {
 }
 
 #[test]
-fn epoch_is_marked_only_if_the_lost_majority_has_served_it() {
+fn restarted_lost_majority_without_a_log_serves_nothing_and_marks_nothing() {
     for is_partitioned in [true, false] {
         let mut simulation = start_lost_majority(is_partitioned);
-        assert_eq!(simulation.hosts[&VICTIMS[0]].is_ready(), is_partitioned);
+        assert!(VICTIMS.iter().all(|id| !simulation.hosts[id].is_ready()));
         simulation.run_for(10_000);
         simulation.hosts.retain(|&id, _| id == SURVIVOR);
-        assert_eq!(simulation.is_incomplete(Epoch::new(1)), is_partitioned);
+        assert!(!simulation.is_incomplete(Epoch::new(1)));
     }
 }
 
+/// The operator has declared nodes lost without stopping them.
 #[test]
-#[should_panic(expected = "a removed node takes reports")]
-fn known_issue_lost_majority_without_a_log_takes_reports_after_eight_minutes() {
-    let simulation = start_lost_majority(true);
-    let view = &simulation.hosts[&VICTIMS[0]].process.as_ref().unwrap().view;
-    let result = view.check_direct_report(Epoch::new(1));
-    assert!(result.is_err(), "a removed node takes reports");
+fn epoch_is_marked_if_the_lost_majority_has_served_it_behind_a_partition() {
+    let mut simulation = Simulation::new(create_scenario_without_log(60, 30));
+    simulation.run_for(8000);
+    simulation.hosts.remove(&COLLECTOR);
+    let end_ms = simulation.scenario.schedule.start_ms(Epoch::new(1)) + 10_000;
+    simulation.block_links(SURVIVOR, end_ms - simulation.now_ms, [1.0, 1.0]);
+    simulation.run_outage();
+    simulation.run_recovery(SURVIVOR, &[VICTIMS[0], VICTIMS[1], COLLECTOR]);
+    simulation.run_to(end_ms);
+    assert!(simulation.hosts[&VICTIMS[0]].is_ready());
+    simulation.run_for(10_000);
+    simulation.hosts.retain(|&id, _| id == SURVIVOR);
+    assert!(simulation.is_incomplete(Epoch::new(1)));
 }
 
 /// Registers a metric while the survivor is down, and damages the other metadata logs at `loss_ms`.
@@ -379,7 +392,8 @@ fn intact_shards_of_an_epoch_that_the_surviving_metadata_lacks_are_kept() {
             counters.accepted >= acknowledged_count,
             "the intact shards are discarded"
         );
-        assert!(!simulation.is_incomplete(Epoch::new(1)));
+        // All nodes have restarted together.
+        assert_eq!(simulation.is_incomplete(Epoch::new(1)), !has_log);
     });
 }
 

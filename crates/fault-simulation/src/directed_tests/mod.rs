@@ -8,6 +8,7 @@ mod disk_space;
 mod elasticity;
 mod failing_files;
 mod forced_closes;
+mod forks;
 mod health;
 mod idle_epochs;
 mod known_issues;
@@ -41,6 +42,7 @@ mod stale_views;
 mod stalls;
 mod store_faults;
 mod store_outage_rollover;
+mod waits_for_proof;
 mod witnesses;
 
 use asterism_cluster_api::{ClusterStatus, EpochStatus};

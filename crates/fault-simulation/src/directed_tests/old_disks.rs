@@ -1,6 +1,6 @@
 //! The rules by which a restarted node votes. Readers run throughout, so no count may fall.
 
-use asterism_cluster_api::{CauseCode, EpochState, NodeId};
+use asterism_cluster_api::{EpochState, NodeId};
 use asterism_protocol::Epoch;
 use rayon::prelude::*;
 
@@ -147,46 +147,6 @@ fn disk_from_before_an_outage_of_the_store_waits_for_its_witness() {
     assert_no_acknowledgement(&mut simulation, 20_000);
     wait_for_acknowledgement(&mut simulation, RESTART_TIMEOUT_MS);
     finish_without_loss(simulation);
-}
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Witness {
-    Returns,
-    ReturnsEmpty,
-    StaysDown,
-}
-
-#[test]
-fn vote_without_a_log_marks_the_epoch_at_its_close_unless_the_witness_has_verified_it() {
-    [Witness::Returns, Witness::ReturnsEmpty, Witness::StaysDown]
-        .into_par_iter()
-        .for_each(|witness| {
-            let mut simulation = super::rollbacks::start_without_log(create_outage_scenario(560));
-            let downtime_ms = if witness == Witness::StaysDown { 20 } else { 9 } * MINUTE_MS;
-            restart_beside_missing_witness(
-                &mut simulation,
-                Simulation::inject_moved_directory,
-                downtime_ms,
-            );
-            if witness == Witness::ReturnsEmpty {
-                simulation.inject_empty_disk(WITNESS, downtime_ms);
-            }
-            assert_no_acknowledgement(&mut simulation, 8 * MINUTE_MS);
-            wait_for_acknowledgement(&mut simulation, 2 * RESTART_TIMEOUT_MS);
-            simulation.run_for(10_000);
-            assert!(!simulation.is_incomplete(Epoch::new(0)), "{witness:?}");
-            simulation.wait_for_status("epoch 0 is closed", 2 * MINUTE_MS, |status| {
-                status.epochs[0].state == EpochState::Closed
-            });
-            let status = simulation.fetch_status().unwrap();
-            let has_incident = status.health.find_cause(CauseCode::OldDiskVoted).is_some();
-            let expected = witness != Witness::Returns;
-            assert_eq!(
-                (status.epochs[0].is_incomplete, has_incident),
-                (expected, expected),
-                "{witness:?}"
-            );
-        });
 }
 
 /// The shards are complete, so a rebuild from the log would lower the counts.

@@ -328,13 +328,15 @@ fn nodes_that_are_down_must_be_declared_lost_and_stay_fenced() {
 }
 
 #[test]
-fn recovery_names_the_copy_that_waits_for_the_lost_node() {
+fn recovery_continues_beside_a_copy_that_waits_for_the_lost_node() {
     let mut simulation = start_without_log(0, 3, 90);
     simulation.inject_crash(VICTIMS[1], 600_000);
+    simulation.hosts.remove(&VICTIMS[1]);
+    let time_ms = simulation.now_ms - REPLICATION_DELAY_MS;
     simulation.inject_moved_directory(VICTIMS[0], 100);
     simulation.run_outage();
-    let lost_nodes = vec![VICTIMS[1]];
-    simulation.expect_rejection(create_recover_command(lost_nodes), "node 2 does not vote");
+    simulation.run_recovery(SURVIVOR, &VICTIMS[1..]);
+    assert!(simulation.check_recovered_epoch(time_ms));
 }
 
 #[test]
@@ -552,7 +554,11 @@ fn destroyed_metadata_directory_on_a_majority_costs_no_shard() {
             simulation.run_for(OUTAGE_MS);
             simulation.run_recovery(SURVIVOR, &[]);
             simulation.run_for(5000);
-            assert!(!simulation.is_incomplete(EPOCH));
+            // The victims have restarted together.
+            assert_eq!(simulation.is_incomplete(EPOCH), !has_report_log);
+            if !has_report_log {
+                super::rollbacks::acknowledge_unverified_disks(&mut simulation);
+            }
             simulation.finish_after_next_epoch();
         });
     });

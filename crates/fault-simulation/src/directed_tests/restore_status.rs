@@ -283,7 +283,7 @@ fn node_that_finishes_a_common_restart_late_marks_nothing() {
 
 /// The witness is lost, and the store is down until the epoch has ended.
 #[test]
-fn unverified_vote_marks_its_epoch_if_the_store_returns_without_its_reports_after_its_end() {
+fn recovery_marks_an_epoch_if_the_store_returns_without_its_reports_after_its_end() {
     let mut simulation = start_idle_cluster(520);
     simulation.inject_crash(NODES[2], 8100);
     simulation.run_for(5000);
@@ -299,12 +299,11 @@ fn unverified_vote_marks_its_epoch_if_the_store_returns_without_its_reports_afte
     }
     simulation.replace_disk(NODES[1], old_disk, 100);
     simulation.run_for(540_000);
-    assert_eq!(
-        simulation.fetch_status().unwrap().epochs[0].state,
-        EpochState::Closing
-    );
+    assert!(simulation.select_ready_process().is_none());
     simulation.store.outage = None;
-    simulation.roll_back_store();
+    (simulation.store.memory.objects).retain(|key, _| !key.contains("/log/"));
+    simulation.hosts.retain(|_, host| host.process.is_some());
+    simulation.run_recovery(NODES[1], &[NODES[0], NODES[3]]);
     wait_for_close(&mut simulation);
     assert!(simulation.is_incomplete(EPOCH));
 }
@@ -346,7 +345,7 @@ fn moved_directories_vote_beside_an_erased_witness_in_an_ended_epoch_with_a_gap(
     simulation.run_for(2000);
     simulation.roll_back_store();
     // This keeps the epoch from closing.
-    simulation.schedule_event(4000, |own| own.store.outage = Some(StoreOutage::Refused));
+    simulation.schedule_event(4000, |own| own.store.outage = Some(StoreOutage::ReadOnly));
     // Node 3 falls behind in the shards, and node 2 rejoins only the metadata group.
     for id in [NODES[2], NODES[1]] {
         simulation.get_host_mut(id).get_job_delay_ms = |queue| match queue {

@@ -73,13 +73,7 @@ fn restore_all_nodes() -> bool {
 }
 
 #[test]
-fn restore_of_all_nodes_keeps_the_reports_from_before_the_copies() {
-    restore_all_nodes();
-}
-
-#[test]
-#[should_panic(expected = "P1: acknowledged reports are lost without a mark")]
-fn known_issue_restore_of_all_nodes_is_not_marked() {
+fn restore_of_all_nodes_keeps_the_reports_from_before_the_copies_and_is_marked() {
     assert!(
         restore_all_nodes(),
         "P1: acknowledged reports are lost without a mark"

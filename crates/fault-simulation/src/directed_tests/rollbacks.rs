@@ -25,8 +25,6 @@ const MINUTE_MS: u64 = 60_000;
 const LOG_DIRECTORY: &str = "epochs/0/0000000000000000/log";
 /// A restart that does not wait serves within this time.
 pub(super) const RESTART_TIMEOUT_MS: u64 = 15_000;
-/// After this time, a node votes without its witness.
-const WITNESS_TIMEOUT_MS: u64 = 8 * MINUTE_MS;
 
 /// The deadlines of the other profiles assume a majority.
 pub(super) fn create_outage_scenario(epoch_length_s: u64) -> Scenario {
@@ -86,6 +84,22 @@ pub(super) fn finish_without_loss(mut simulation: Simulation) {
     assert!(status.epochs.iter().all(|epoch| !epoch.is_incomplete));
 }
 
+/// Without a report log, disks that nothing has verified mark their epochs. Checks that every
+/// acknowledged report counts nevertheless.
+pub(super) fn finish_with_unverified_disks(mut simulation: Simulation) {
+    acknowledge_unverified_disks(&mut simulation);
+    simulation.finish_run();
+}
+
+pub(super) fn acknowledge_unverified_disks(simulation: &mut Simulation) {
+    simulation.wait_for_cause(CauseCode::OldDiskVoted, RESTART_TIMEOUT_MS);
+    // Each node reports its own epochs.
+    simulation.run_for(6000);
+    let code = CauseCode::OldDiskVoted.as_str().into();
+    let command = AdminCommand::Acknowledge(Acknowledgement { code, node: None });
+    simulation.execute_command(command, |_| {});
+}
+
 pub(super) fn wait_for_acknowledgement(simulation: &mut Simulation, timeout_ms: u64) {
     let start_ms = simulation.now_ms + 200;
     simulation.run_until("a report is acknowledged", timeout_ms, |simulation| {
@@ -94,21 +108,15 @@ pub(super) fn wait_for_acknowledgement(simulation: &mut Simulation, timeout_ms: 
     });
 }
 
-/// A witness saves the log positions of its peers once per second. Without a later one than the copy
-/// has, it cannot tell which of the voters is old.
-fn list_suspects(age_ms: u64) -> &'static [NodeId] {
-    if age_ms > 1000 { &[] } else { &[LAGGING_NODE] }
-}
-
-/// Checks that the incident names the restored node, and besides it at most `suspects`.
-fn acknowledge_fork(simulation: &mut Simulation, suspects: &[NodeId]) {
+/// Checks that the incident names no intact node. With `is_named`, it must name the restored one.
+pub(super) fn acknowledge_fork(simulation: &mut Simulation, is_named: bool) {
     simulation.wait_for_status("the fork is reported", 60_000, |status| {
         status.health.find_cause(CauseCode::OldDiskVoted).is_some()
     });
     let health = simulation.fetch_status().unwrap().health;
     let causes = (health.causes.iter()).filter(|cause| cause.has_code(CauseCode::OldDiskVoted));
     let mut nodes = BTreeSet::from_iter(causes.flat_map(|cause| cause.nodes.iter().copied()));
-    nodes.retain(|id| !suspects.contains(id));
+    nodes.extend((!is_named).then_some(RESTORED_NODE));
     assert_eq!(nodes, [RESTORED_NODE].into(), "{:?}", health.causes);
     // The witness reports the second if the lost history has closed an epoch.
     for code in [CauseCode::OldDiskVoted, CauseCode::ResultDiverged] {
@@ -119,12 +127,7 @@ fn acknowledge_fork(simulation: &mut Simulation, suspects: &[NodeId]) {
 }
 
 /// Checks that only reports from `lost_ms` are missing, and that their epochs say so.
-fn finish_with_fork(simulation: Simulation, lost_ms: Range<u64>) {
-    finish_with_fork_of_nodes(simulation, lost_ms, &[]);
-}
-
-/// Like [`finish_with_fork`], if no saved position tells the restored node from the `suspects`.
-fn finish_with_fork_of_nodes(mut simulation: Simulation, lost_ms: Range<u64>, suspects: &[NodeId]) {
+fn finish_with_fork(mut simulation: Simulation, lost_ms: Range<u64>) {
     let mut lossy_epochs = Vec::new();
     for tracked in &mut simulation.model.reports {
         if (tracked
@@ -137,7 +140,7 @@ fn finish_with_fork_of_nodes(mut simulation: Simulation, lost_ms: Range<u64>, su
     }
     assert!(!lossy_epochs.is_empty());
     simulation.stop_faults();
-    acknowledge_fork(&mut simulation, suspects);
+    acknowledge_fork(&mut simulation, true);
     simulation.verify_final_state();
     let status = simulation.fetch_status().unwrap();
     for entry in &status.epochs {
@@ -174,10 +177,11 @@ fn start_fork(epoch_length_s: u64, case: (RestoreMethod, u64, u64)) -> (Simulati
 /// An age of 300 ms is below the interval at which a witness saves log positions, and one of 15 s
 /// spans the creation and the close of an epoch.
 #[test]
-fn restore_loses_nothing_whenever_the_witness_returns_in_time() {
+fn restore_loses_nothing_whenever_the_witness_returns() {
     let mut cases = vec![
-        (BlockSnapshot, 3000, 7 * MINUTE_MS),
-        (FileCopy, 3000, 7 * MINUTE_MS),
+        (BlockSnapshot, 300, 9 * MINUTE_MS),
+        (MountedSnapshot, 3000, 9 * MINUTE_MS),
+        (FileCopy, 3000, 10 * MINUTE_MS),
         (MountedSnapshot, 15_000, 30_000),
     ];
     for method in [FileCopy, BlockSnapshot, MountedSnapshot] {
@@ -187,7 +191,7 @@ fn restore_loses_nothing_whenever_the_witness_returns_in_time() {
     }
     let cases_without_log = cases
         .iter()
-        .filter(|case| case.1 == 300)
+        .filter(|case| case.1 == 300 || case.2 > 20_000)
         .map(|&case| (false, case));
     let cases = Vec::from_iter(
         cases
@@ -208,7 +212,10 @@ fn restore_loses_nothing_whenever_the_witness_returns_in_time() {
             }
             restore_old_copy(&mut simulation, case);
             simulation.run_for(case.2 + 10_000);
-            finish_without_loss(simulation);
+            match has_report_log {
+                true => finish_without_loss(simulation),
+                false => finish_with_unverified_disks(simulation),
+            }
         };
         std::panic::catch_unwind(run_case)
             .unwrap_or_else(|_| panic!("has_report_log={has_report_log}, case={case:?}"));
@@ -248,7 +255,7 @@ fn copies_of_the_initial_directories_wait_for_the_node_that_has_the_data() {
 
 #[test]
 fn first_start_serves_without_one_node() {
-    for (is_copied, timeout_ms) in [(false, RESTART_TIMEOUT_MS), (true, 9 * MINUTE_MS)] {
+    for is_copied in [false, true] {
         let mut simulation = Simulation::new(create_outage_scenario(700));
         simulation.inject_crash(WITNESS, 20 * MINUTE_MS);
         for id in [RESTORED_NODE, LAGGING_NODE]
@@ -257,7 +264,7 @@ fn first_start_serves_without_one_node() {
         {
             simulation.inject_moved_directory(id, 100);
         }
-        simulation.run_until("node 2 is ready", timeout_ms, |simulation| {
+        simulation.run_until("node 2 is ready", RESTART_TIMEOUT_MS, |simulation| {
             simulation.hosts[&RESTORED_NODE].is_ready()
         });
     }
@@ -372,7 +379,10 @@ fn restore_copy_with_reserved_identity(has_report_log: bool) {
     }
     simulation.replace_disk(restored, old_disk, 100);
     simulation.run_for(40_000);
-    finish_without_loss(simulation);
+    match has_report_log {
+        true => finish_without_loss(simulation),
+        false => finish_with_unverified_disks(simulation),
+    }
 }
 
 #[test]
@@ -385,31 +395,6 @@ fn cluster_whose_directories_all_moved_serves_at_once_and_rebuilds_nothing() {
     simulation.inject_crash(COLLECTOR, 30_000);
     wait_for_acknowledgement(&mut simulation, RESTART_TIMEOUT_MS);
     finish_without_loss(simulation);
-}
-
-#[test]
-fn majority_after_a_power_loss_serves_within_p3_without_its_witness() {
-    let mut simulation = start_with_readers_without_log(create_outage_scenario(700));
-    simulation.run_for(5000);
-    simulation.inject_power_loss(WITNESS, 10 * MINUTE_MS);
-    for id in [RESTORED_NODE, LAGGING_NODE, COLLECTOR] {
-        simulation.inject_power_loss(id, 1000);
-    }
-    wait_for_acknowledgement(&mut simulation, 9 * MINUTE_MS);
-    finish_without_loss(simulation);
-}
-
-#[test]
-fn short_partition_does_not_restart_the_wait_after_a_power_loss() {
-    let mut simulation = start_with_readers_without_log(create_outage_scenario(700));
-    simulation.run_for(5000);
-    simulation.inject_power_loss(WITNESS, 20 * MINUTE_MS);
-    for id in [RESTORED_NODE, LAGGING_NODE, COLLECTOR] {
-        simulation.inject_power_loss(id, 1000);
-    }
-    simulation.run_for(4 * MINUTE_MS);
-    simulation.block_links(RESTORED_NODE, 5000, [1.0, 1.0]);
-    wait_for_acknowledgement(&mut simulation, 5 * MINUTE_MS);
 }
 
 /// Only an object without a position is lost, so the disk votes and the replay submits it again. The
@@ -426,6 +411,9 @@ fn restore_that_lacks_only_the_last_objects_loses_nothing() {
                 let mut simulation = start_idle_cluster(60);
                 simulation.scenario.profile = Profile::Overlapping;
                 simulation.start_readers();
+                // The first object of a stream changes the metadata, which the log would show.
+                simulation.submit_report(WITNESS);
+                simulation.run_for(1000);
                 simulation.inject_crash(LAGGING_NODE, 7100);
                 simulation.run_for(5000);
                 let (restore_ms, disk) = (
@@ -444,7 +432,7 @@ fn restore_that_lacks_only_the_last_objects_loses_nothing() {
                 (simulation.faults.damaged_nodes).extend(has_voted.then_some(WITNESS));
                 simulation.run_for(witness_delay_ms + 10_000);
                 if has_voted {
-                    acknowledge_fork(&mut simulation, &[]);
+                    acknowledge_fork(&mut simulation, true);
                 }
                 finish_without_loss(simulation);
             };
@@ -500,66 +488,6 @@ fn erase_old_disk_after_its_vote(witness_delay_ms: u64, may_witness_repair: bool
     finish_without_loss(simulation);
 }
 
-/// The node votes after the timeout, and its epoch is rebuilt. In the last case the epoch closes
-/// before the witness returns.
-#[test]
-fn restore_loses_nothing_if_the_witness_returns_late() {
-    let cases = [
-        (600, (BlockSnapshot, 300, 9 * MINUTE_MS)),
-        (600, (MountedSnapshot, 3000, 9 * MINUTE_MS)),
-        (290, (FileCopy, 3000, 9 * MINUTE_MS)),
-    ];
-    cases.into_par_iter().for_each(|(epoch_length_s, case)| {
-        let run_case = || {
-            let mut simulation = start_simulation(create_outage_scenario(epoch_length_s));
-            restore_old_copy(&mut simulation, case);
-            simulation.faults.damaged_nodes.push(WITNESS);
-            simulation.run_for(WITNESS_TIMEOUT_MS);
-            wait_for_acknowledgement(&mut simulation, 2 * RESTART_TIMEOUT_MS);
-            simulation.run_for(MINUTE_MS + 10_000);
-            acknowledge_fork(&mut simulation, list_suspects(case.1));
-            finish_without_loss(simulation);
-        };
-        std::panic::catch_unwind(run_case).unwrap_or_else(|_| panic!("case={case:?}"));
-    });
-}
-
-#[test]
-fn fork_marks_the_epochs_without_a_log_that_lost_reports() {
-    let cases = [
-        (BlockSnapshot, 300, 9 * MINUTE_MS),
-        (MountedSnapshot, 3000, 9 * MINUTE_MS),
-    ];
-    cases.into_par_iter().for_each(|case| {
-        let run_case = || {
-            let (mut simulation, lost_ms) = start_fork(600, case);
-            simulation.run_for(case.2 + 10_000);
-            finish_with_fork_of_nodes(simulation, lost_ms, list_suspects(case.1));
-        };
-        std::panic::catch_unwind(run_case).unwrap_or_else(|_| panic!("case={case:?}"));
-    });
-}
-
-#[test]
-fn unverified_copy_marks_the_epochs_that_it_has_missed() {
-    let scenario = Scenario {
-        profile: Profile::Overlapping,
-        ..create_scenario(10, 25)
-    };
-    let mut simulation = start_without_log(scenario);
-    restore_old_copy(&mut simulation, (FileCopy, 27_000, 20 * MINUTE_MS));
-    // They close without result files.
-    simulation
-        .model
-        .closed_epochs
-        .extend((2..60).map(Epoch::new));
-    simulation.run_for(WITNESS_TIMEOUT_MS + 30_000);
-    let epochs = simulation.fetch_status().unwrap().epochs;
-    let missed = epochs.iter().filter(|entry| entry.epoch <= Epoch::new(3));
-    let marks: Vec<_> = missed.map(|entry| entry.is_incomplete).collect();
-    assert!(marks.len() > 2 && !marks.contains(&false), "{marks:?}");
-}
-
 #[test]
 fn copy_whose_witness_returns_with_an_empty_disk_marks_its_epoch() {
     let (mut simulation, lost_ms) = start_fork(120, (FileCopy, 3000, 10_000));
@@ -593,54 +521,11 @@ fn forwarded_ping_from_before_the_start_of_a_witness_verifies_no_copy() {
     finish_with_fork(simulation, lost_ms);
 }
 
-#[test]
-fn fork_is_found_although_the_restore_has_set_clocks_back() {
-    // Only the running start shows its order without a correct clock.
-    for (slow_nodes, has_restart, suspects) in [
-        (&[RESTORED_NODE][..], true, &[][..]),
-        (&[RESTORED_NODE, LAGGING_NODE], false, &[LAGGING_NODE]),
-    ] {
-        let (mut simulation, lost_ms) =
-            start_fork(600, (MountedSnapshot, 2000, WITNESS_TIMEOUT_MS + 30_000));
-        for &id in slow_nodes {
-            simulation.get_host_mut(id).clock_offset_ms = -600_000;
-        }
-        simulation.run_for(1000);
-        for &id in slow_nodes {
-            simulation.get_host_mut(id).clock_offset_ms = 0;
-        }
-        simulation.run_for(WITNESS_TIMEOUT_MS + 20_000);
-        if has_restart {
-            simulation.inject_crash(RESTORED_NODE, 100);
-        }
-        simulation.run_for(20_000);
-        finish_with_fork_of_nodes(simulation, lost_ms, suspects);
-    }
-}
-
-/// By then its logs are longer than the witness has seen them, and only node 3 knows of the start.
-#[test]
-fn fork_is_found_after_the_old_disk_has_restarted_and_is_down() {
-    let (mut simulation, lost_ms) =
-        start_fork(600, (MountedSnapshot, 2000, WITNESS_TIMEOUT_MS + 40_000));
-    simulation.run_for(WITNESS_TIMEOUT_MS + 20_000);
-    simulation.inject_crash(RESTORED_NODE, 100);
-    simulation.run_for(15_000);
-    simulation.inject_crash(RESTORED_NODE, 15_000);
-    simulation.run_for(10_000);
-    let witness = simulation.hosts[&WITNESS].process.as_ref().unwrap();
-    assert_eq!(witness.node.collect_gauges().repair_count, 1);
-    simulation.run_for(15_000);
-    finish_with_fork(simulation, lost_ms);
-}
-
-/// Restores node 2, and separates it from its witnesses for `partition_ms`. Returns when the lost
-/// history ran.
-fn restore_behind_partition(simulation: &mut Simulation, partition_ms: u64) -> Range<u64> {
+/// Restores node 2, and separates it from its witnesses for `partition_ms`.
+fn restore_behind_partition(simulation: &mut Simulation, partition_ms: u64) {
     simulation.run_for(5000);
     simulation.inject_crash(LAGGING_NODE, 15_100);
     let disk = simulation.hosts[&RESTORED_NODE].disk.create_deep_copy();
-    let lost_ms = simulation.now_ms..simulation.now_ms + 15_100;
     simulation.run_for(15_000);
     simulation.replace_disk(RESTORED_NODE, disk, 100);
     let until_ms = simulation.now_ms + partition_ms;
@@ -650,7 +535,6 @@ fn restore_behind_partition(simulation: &mut Simulation, partition_ms: u64) -> R
             (simulation.network.blocked_until_ms).extend(links.map(|link| (link, until_ms)));
         }
     }
-    lost_ms
 }
 
 #[test]
@@ -661,49 +545,13 @@ fn restore_behind_a_partition_loses_nothing() {
     finish_without_loss(simulation);
 }
 
-/// The lost history has closed an epoch, and the witnesses keep its metadata in memory.
+/// The witnesses have closed an epoch meanwhile, and keep running.
 #[test]
-fn fork_without_a_log_is_found_when_a_partition_heals() {
-    let mut simulation = start_without_log(create_outage_scenario(12));
-    let partition_ms = WITNESS_TIMEOUT_MS + 8000;
-    let lost_ms = restore_behind_partition(&mut simulation, partition_ms);
-    simulation.faults.damaged_nodes.push(WITNESS);
-    // Only the lost history has created these epochs, so they close without result files.
-    let lost_epochs = [1, 2].map(Epoch::new);
-    simulation.model.closed_epochs.extend(lost_epochs);
-    simulation.model.skipped_epochs.extend(lost_epochs);
-    simulation.run_for(partition_ms - 1);
-    forget_deletions(&mut simulation);
-    simulation.run_for(20_000);
-    finish_with_fork(simulation, lost_ms);
-}
-
-#[test]
-fn fork_without_a_log_is_found_after_the_lost_history_has_closed_an_epoch() {
-    let case = (MountedSnapshot, 15_000, WITNESS_TIMEOUT_MS + 30_000);
-    let (mut simulation, lost_ms) = start_fork(12, case);
-    simulation.run_for(case.2 + 10_000);
-    finish_with_fork(simulation, lost_ms);
-}
-
-#[test]
-fn fork_with_two_witnesses_of_five_is_resolved() {
-    let mut simulation = start_without_log(Scenario {
-        storage_node_count: 5,
-        ..create_outage_scenario(600)
-    });
-    simulation.run_for(5000);
-    simulation.inject_restore(Restore {
-        node: RESTORED_NODE,
-        method: MountedSnapshot,
-        lagging_nodes: vec![NodeId(3), NodeId(4)],
-        age_ms: 6000,
-        witness_delay_ms: WITNESS_TIMEOUT_MS + 20_000,
-    });
-    let lost_ms = simulation.now_ms..simulation.now_ms + 6100;
-    (simulation.faults.damaged_nodes).extend([WITNESS, NodeId(5)]);
-    simulation.run_for(WITNESS_TIMEOUT_MS + 35_000);
-    finish_with_fork(simulation, lost_ms);
+fn restore_behind_a_long_partition_loses_nothing_without_a_log() {
+    let mut simulation = start_with_readers_without_log(create_outage_scenario(12));
+    restore_behind_partition(&mut simulation, 9 * MINUTE_MS);
+    simulation.run_for(9 * MINUTE_MS + 20_000);
+    finish_without_loss(simulation);
 }
 
 fn run_disk_operations(simulation: &mut Simulation, operations: &[(u16, DiskOperation)]) {

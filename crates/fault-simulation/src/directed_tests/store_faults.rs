@@ -461,7 +461,13 @@ fn store_that_never_answers_enables_no_log() {
     simulation.store.outage = Some(StoreOutage::Refused);
     for has_report_log in [true, false] {
         simulation.scenario.has_report_log = has_report_log;
-        simulation.restart_nodes();
+        for id in (1..=4).map(NodeId) {
+            simulation.inject_crash(id, 100);
+            simulation.run_for(200);
+            simulation.run_until("every node is ready", 30_000, |simulation| {
+                simulation.are_all_ready()
+            });
+        }
         simulation.run_for(45_000);
         wait_for_acknowledgement(&mut simulation, 10_000);
     }

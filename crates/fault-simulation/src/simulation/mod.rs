@@ -77,6 +77,14 @@ pub(crate) struct Simulation {
 
 impl Simulation {
     pub fn new(scenario: Scenario) -> Self {
+        #[cfg(test)]
+        if std::env::var_os("SIMULATION_LOG").is_some() {
+            _ = (tracing_subscriber::fmt()
+                .with_ansi(false)
+                .with_target(false))
+            .without_time()
+            .try_init();
+        }
         let mut rng = StdRng::seed_from_u64(!scenario.seed);
         let workload = Workload::new(&scenario.named_schedules);
         let storage_count = scenario.storage_node_count;

@@ -437,6 +437,7 @@ fn recovery_marks_an_epoch_whose_lost_close_may_not_have_waited_for_the_relays()
             key_counts: BTreeMap::new(),
             stored_metadata: None,
             unlogged_results: Default::default(),
+            waiting_groups: Default::default(),
             awaited_nodes: Default::default(),
             version: Some(FormatVersion::CURRENT),
         }));
