@@ -1,7 +1,9 @@
 """A flood that fills the volumes stops only the flooded metrics."""
 
 import shutil
+import threading
 import time
+from contextlib import suppress
 from functools import partial
 from itertools import cycle
 from pathlib import Path
@@ -183,3 +185,36 @@ def test_epoch_closes_despite_a_flood_during_its_rebuild(
         sleep_until(deployment.schedule.get_close_time(0))
         is_closed = poll_condition(lambda: deployment.fetch_epoch_state(0) == "closed", 60)
         check_promise(is_closed, f"epoch 0 is not closed after 60 s, with {deployment.describe_causes()}")
+
+
+def test_reads_and_the_close_go_on_beside_a_program_that_never_stops_writing(
+    create_deployment: DeploymentFactory,
+) -> None:
+    deployment = create_deployment(format_schedule(600, 70))
+    start_on_volumes(deployment, 12)
+    deployment.deliver_cohort("common", 60)
+    deployment.wait_for_counts({"common": 60})
+    stop_event = threading.Event()
+
+    def fill_volume(directory: Path) -> None:
+        with (directory / "filler").open("ab", buffering=0) as file:
+            while not stop_event.wait(0.005):
+                with suppress(OSError):
+                    while True:
+                        file.write(bytes(4096))
+
+    directories = [node.data_directory for node in deployment.nodes.values()]
+    threads = [threading.Thread(target=fill_volume, args=(directory,)) for directory in directories]
+    for thread in threads:
+        thread.start()
+    try:
+        sleep_until(deployment.schedule.get_end_time(0) - 30)
+        deployment.cluster.kill_nodes(1)
+        deployment.wait_for_counts({"common": 60})
+        deployment.cluster.start_nodes(1)
+        wait_until(lambda: deployment.fetch_epoch_state(0) == "closed", "epoch 0 is closed", 90)
+        deployment.wait_for_counts({"common": 60})
+    finally:
+        stop_event.set()
+        for thread in threads:
+            thread.join()

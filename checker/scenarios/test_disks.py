@@ -219,17 +219,15 @@ def test_node_votes_in_each_election_with_less_space_than_its_margin(create_scen
         export = client.read_export(node.get_url("operator"), 0)
         return export and values in export.get_counts()
 
-    def consume_reserve_file():
-        if (node.data_directory / "reserve").stat().st_size < 1 << 20:
-            return True
-        with (node.data_directory / "filler").open("ab", buffering=0) as file, contextlib.suppress(OSError):
-            while True:
-                file.write(bytes(64 << 10))
-        return False
-
     if not has_reserve_file:
-        fill_volume()
-        wait_until(consume_reserve_file, "failed saves have released the reserve file", 120)
+        os.truncate(node.data_directory / "reserve", 0)
+        with (node.data_directory / "filler").open("ab", buffering=0) as file:
+            with contextlib.suppress(OSError):
+                while True:
+                    file.write(bytes(64 << 10))
+            # A failed save shows the node that the reserve file is empty.
+            time.sleep(3)
+            file.truncate(file.tell() - (768 << 10))
     for node_id in (2, 1, 2):
         fill_volume()
         time.sleep(3)

@@ -3,6 +3,7 @@
 //! It has no disk. A component that needs one starts a job, and the node routes the result back.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use asterism_cluster_api::{ClusterConfig, NodeId};
 use asterism_report_log::StoreRequest;
@@ -16,10 +17,12 @@ use crate::job::{Job, JobQueue, Task};
 use crate::latency_demand::LatencyDemand;
 use crate::message::{Caller, Message, Request, Response};
 use crate::metadata::{Loss, RebuildChange};
+use crate::reserve_disk::ReserveBlocks;
+use crate::reserve_file::ReserveFile;
 use crate::resource_budget::ResourceBudget;
 use crate::store_calls::{StoreCallTable, StoreContinuation};
 use crate::time::Timestamp;
-use crate::tuning::{HEARTBEAT_TICKS, TICK_INTERVAL_MS, Tuning};
+use crate::tuning::{HEARTBEAT_TICKS, MIB, TICK_INTERVAL_MS, Tuning};
 
 pub(crate) struct Context {
     pub node_id: NodeId,
@@ -41,6 +44,7 @@ pub(crate) struct Context {
     pub messages: Vec<(NodeId, Message)>,
     pub signals: VecDeque<Signal>,
     next_job_id: u64,
+    reserve_blocks: Arc<ReserveBlocks>,
     /// The queue of each job, and `tick_count` at its start.
     running_jobs: BTreeMap<u64, (JobQueue, u64)>,
 }
@@ -68,7 +72,10 @@ pub(crate) struct Counters {
 
 impl Context {
     pub fn new(node_id: NodeId, config: ClusterConfig, tuning: Tuning, mut rng: StdRng) -> Self {
+        let reserve_bytes = config.disk_reserve_mib.saturating_mul(MIB);
+        let base_bytes = ReserveFile::compute_base_bytes(reserve_bytes);
         Self {
+            reserve_blocks: Arc::new(ReserveBlocks::new(base_bytes, reserve_bytes)),
             node_id,
             now: Timestamp::default(),
             budget: ResourceBudget::new(&config),
@@ -156,7 +163,7 @@ impl Context {
     pub fn start_job(&mut self, task: Task) {
         let job_id = self.next_job_id;
         self.next_job_id += 1;
-        let job = Job::new(job_id, task);
+        let job = Job::new(job_id, task, self.reserve_blocks.clone());
         self.running_jobs
             .insert(job_id, (job.queue, self.tick_count));
         self.actions.push_back(Action::RunJob(job));

@@ -20,7 +20,7 @@
 //! | `facts` | Keeps the metadata and the result files in the report log |
 //! | `replica` | Consensus, apply, checkpoints and channels |
 //! | `disk_monitor` | Free space and disk failures |
-//! | `reserve_file` | Space that is released on a full disk |
+//! | `reserve_file`, `reserve_disk` | Space that is released on a full disk, to this node's writes only |
 //! | `peers`, `metadata_sync` | The other nodes, and this node's copy of the metadata |
 //! | `state_file`, `boot` | Save the node state and the metadata, and read the data directory at the start |
 //! | `context` | The time, random numbers, and the queues of the components' effects |
@@ -65,6 +65,7 @@ mod recovery;
 mod replica;
 mod report_log;
 mod requests;
+mod reserve_disk;
 mod reserve_file;
 mod resource_budget;
 mod revision_reader;

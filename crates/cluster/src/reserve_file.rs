@@ -2,7 +2,7 @@
 //!
 //! It has a base size for the logs and the node state, and grows with the result files and reveals that
 //! the open epochs will need. With relays it has the base size once more, so that their backlog cannot take the
-//! space of the close.
+//! space of the close. [`crate::reserve_disk`] keeps the released blocks from other programs.
 
 use crate::context::Context;
 use crate::job::Task;
@@ -47,12 +47,15 @@ impl ReserveFile {
     pub fn new(size_bytes: u64, disk_reserve_bytes: u64) -> Self {
         Self {
             size_bytes,
-            base_bytes: (disk_reserve_bytes / BASE_DIVISOR)
-                .max(MIN_BASE_BYTES.min(disk_reserve_bytes / 16)),
+            base_bytes: Self::compute_base_bytes(disk_reserve_bytes),
             drain_bytes: 0,
             is_log_space_released: false,
             is_resizing: false,
         }
+    }
+
+    pub fn compute_base_bytes(disk_reserve_bytes: u64) -> u64 {
+        (disk_reserve_bytes / BASE_DIVISOR).max(MIN_BASE_BYTES.min(disk_reserve_bytes / 16))
     }
 
     /// Returns the space that is allocated for result files and reveals.

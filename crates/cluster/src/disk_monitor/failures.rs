@@ -1,11 +1,10 @@
 //! Whether the data disk keeps failing.
 
-use std::io::ErrorKind;
-
 use asterism_storage::StorageError;
 
 use super::DiskMonitor;
 use crate::context::Context;
+use crate::reserve_disk::is_space_exhaustion;
 
 /// Failures that are at most this far apart form a series. It exceeds the interval of the scrub.
 pub(super) const MAX_FAILURE_INTERVAL_MS: u64 = 30_000;
@@ -24,7 +23,7 @@ impl DiskMonitor {
         context.counters.io_error_count += 1;
         // Moving the replicas of a full disk would fill the next one.
         let is_full = matches!(error, StorageError::Io { source, .. }
-            if matches!(source.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded));
+            if is_space_exhaustion(source));
         if error.is_descriptor_exhaustion() {
             self.descriptor_exhaustion_ms = Some(context.now_ms());
         }

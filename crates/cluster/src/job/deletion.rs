@@ -1,11 +1,11 @@
-//! Frees disk space, and reserves it.
+//! Frees disk space.
 
 use std::path::{Path, PathBuf};
 
 use asterism_storage::{Disk, Result};
 
 use crate::inventory::{self, Inventory};
-use crate::layout::{self, RESERVE_FILE};
+use crate::layout;
 use crate::log::SYNC_MARKER_FILE;
 use crate::metadata::ResultId;
 use crate::stored::WithPath;
@@ -127,21 +127,6 @@ pub(super) fn remove_result(
         disk.remove_directory(&directory)?;
     }
     Ok(())
-}
-
-pub(super) fn resize_reserve_file(disk: &dyn Disk, size_bytes: u64) -> std::io::Result<()> {
-    let path = Path::new(RESERVE_FILE);
-    let file = disk.open_file(path).or_else(|_| disk.create_file(path))?;
-    // Extending a file allocates no blocks, so the zeros are written.
-    let previous_bytes = file.get_size()?;
-    for offset in (previous_bytes..size_bytes).step_by(MIB as usize) {
-        let zeros = vec![0; (size_bytes - offset).min(MIB) as usize];
-        // The caller would never release the blocks of a partial growth.
-        file.write_at(offset, &zeros)
-            .inspect_err(|_| _ = file.set_size(previous_bytes))?;
-    }
-    file.set_size(size_bytes)?;
-    file.sync()
 }
 
 #[cfg(test)]

@@ -33,6 +33,7 @@ use crate::message::Caller;
 use crate::metadata::ResultId;
 use crate::metadata_copy::CopyWrite;
 use crate::node_state::NodeState;
+use crate::reserve_disk::{ReserveBlocks, ReserveDisk};
 use crate::spare_inodes;
 
 const QUERY_QUEUE_COUNT: u16 = 8;
@@ -43,6 +44,7 @@ pub struct Job {
     pub queue: JobQueue,
     id: u64,
     task: Task,
+    reserve_blocks: Arc<ReserveBlocks>,
 }
 
 /// The result of a [`Job`], for [`crate::Event::JobResult`].
@@ -165,7 +167,7 @@ pub(crate) struct EntryFetch {
 }
 
 impl Job {
-    pub(crate) fn new(id: u64, task: Task) -> Self {
+    pub(crate) fn new(id: u64, task: Task, reserve_blocks: Arc<ReserveBlocks>) -> Self {
         let queue = match &task {
             Task::WriteLog(log, ..) => JobQueue::Log(*log),
             Task::SaveState(..) => JobQueue::State,
@@ -195,20 +197,33 @@ impl Job {
             | Task::DeletePart(_) => JobQueue::Deletion,
             Task::VerifyPart(_) | Task::ProbeRead(..) => JobQueue::Scrub,
         };
-        Self { queue, id, task }
+        Self {
+            queue,
+            id,
+            task,
+            reserve_blocks,
+        }
     }
 }
 
 /// Runs `job` on the disk with which its node was opened. This blocks.
 pub fn execute_job(job: Job, disk: &Arc<dyn Disk>) -> JobResult {
-    let disk: Arc<dyn Disk> = Arc::new(ErasingDisk(disk.clone()));
+    let reserve_disk = Arc::new(ReserveDisk {
+        inner: disk.clone(),
+        blocks: job.reserve_blocks,
+    });
+    let disk: Arc<dyn Disk> = Arc::new(ErasingDisk(reserve_disk.clone()));
+    let outcome = execute_task(job.task, &disk, &reserve_disk);
+    if let Err(error) = reserve_disk.settle_blocks() {
+        tracing::debug!(%error, "cannot resize the reserve file");
+    }
     JobResult {
         job_id: job.id,
-        outcome: execute_task(job.task, &disk),
+        outcome,
     }
 }
 
-fn execute_task(task: Task, shared_disk: &Arc<dyn Disk>) -> Outcome {
+fn execute_task(task: Task, shared_disk: &Arc<dyn Disk>, reserve_disk: &ReserveDisk) -> Outcome {
     let disk = &**shared_disk;
     match task {
         Task::WriteLog(log, disk_id, mut write) => {
@@ -225,9 +240,9 @@ fn execute_task(task: Task, shared_disk: &Arc<dyn Disk>) -> Outcome {
             available_bytes: disk.get_available_bytes().ok(),
             free_inode_count: disk.get_free_inode_count().ok().flatten(),
         },
-        Task::ResizeReserve { size_bytes } => Outcome::ReserveResized(
-            deletion::resize_reserve_file(disk, size_bytes).map(|()| size_bytes),
-        ),
+        Task::ResizeReserve { size_bytes } => {
+            Outcome::ReserveResized(reserve_disk.set_held_size(size_bytes))
+        }
         Task::ResizeSpareInodes {
             max_count,
             may_create,

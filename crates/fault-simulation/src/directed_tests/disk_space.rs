@@ -41,6 +41,12 @@ pub(super) fn set_free_bytes(simulation: &Simulation, id: NodeId, free_bytes: u6
     disk.set_capacity(Some(disk.get_used_bytes() + free_bytes));
 }
 
+/// Returns the free space of the volume plus the released blocks of the reserve file.
+pub(super) fn get_node_free_bytes(simulation: &Simulation, id: NodeId) -> u64 {
+    let process = simulation.hosts[&id].process.as_ref().unwrap();
+    process.node.collect_gauges().available_disk_bytes
+}
+
 fn wait_for_replication(simulation: &mut Simulation) {
     simulation.run_for(3000);
     simulation.wait_for_status("each shard tolerates a failure", 60_000, |status| {
@@ -92,7 +98,7 @@ fn shards_leave_the_last_free_bytes_to_the_metadata() {
     }
     simulation.run_for(30_000);
     for id in STORAGE_NODES {
-        let free_bytes = simulation.hosts[&id].disk.get_available_bytes().unwrap();
+        let free_bytes = get_node_free_bytes(&simulation, id);
         assert!(free_bytes >= 16 << 10, "free_bytes={free_bytes}");
     }
 }
@@ -359,9 +365,41 @@ fn start_beside_writing_program() -> Simulation {
 }
 
 #[test]
-#[should_panic(expected = "expected that the epoch closes")]
-fn known_issue_program_that_keeps_writing_takes_the_reserve_file() {
+fn program_that_keeps_writing_leaves_the_reserve_file_to_the_close() {
     wait_for_close(&mut start_beside_writing_program());
+}
+
+#[test]
+fn reads_elections_and_closes_go_on_beside_a_program_that_never_stops_writing() {
+    let mut simulation = start_cluster(create_scenario(120, 1));
+    assert_eq!(publish_value(&mut simulation, 0), IntakeOutcome::Accepted);
+    simulation.run_for(5000);
+    take_free_space_forever(&mut simulation);
+    let check_results = |simulation: &mut Simulation| {
+        let process = simulation.hosts[&NodeId(2)].process.as_ref().unwrap().id;
+        let (counters, rows) = simulation.read_results(process, EPOCH);
+        assert_eq!((counters.counted, rows.len()), (2, 16));
+    };
+    for id in [1, 3, 1] {
+        simulation.run_for(10_000);
+        simulation.inject_crash(NodeId(id), 15_000);
+        simulation.run_for(10_000);
+        check_results(&mut simulation);
+        simulation.run_for(10_000);
+    }
+    wait_for_close(&mut simulation);
+    assert!(!simulation.is_incomplete(EPOCH));
+    check_results(&mut simulation);
+    simulation.wait_for_status("the next epoch closes", 180_000, |status| {
+        status.epochs[1].state == EpochState::Closed
+    });
+}
+
+fn take_free_space_forever(simulation: &mut Simulation) {
+    for id in STORAGE_NODES {
+        set_free_bytes(simulation, id, 0);
+    }
+    simulation.schedule_event(10, take_free_space_forever);
 }
 
 #[test]

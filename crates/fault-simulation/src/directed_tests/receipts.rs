@@ -1481,7 +1481,7 @@ fn backlog_that_exceeds_the_extension_of_a_drain_leaves_space_for_the_close() {
         (1..initial_count).contains(&waiting_count),
         "waiting_count={waiting_count}"
     );
-    let free_bytes = (simulation.hosts[&NodeId(1)].disk.get_available_bytes()).unwrap();
+    let free_bytes = disk_space::get_node_free_bytes(&simulation, NodeId(1));
     assert!(free_bytes >= 512 << 10, "free_bytes={free_bytes}");
 }
 
