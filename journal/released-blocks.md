@@ -20,7 +20,7 @@ Once the volume has half of the reserve free, the released blocks go back to it.
 **Tests.** `program_that_keeps_writing_leaves_the_reserve_file_to_the_close`, `reads_elections_and_closes_go_on_beside_a_program_that_never_stops_writing`, which takes all free space every 10 ms through two closes,
 and `test_reads_and_the_close_go_on_beside_a_program_that_never_stops_writing` on real processes.
 
-Two tests of the simulation had measured the volume's free space, and now measure the node's, which includes the released blocks. A scenario had waited for the other program to consume the file, and now truncates it.
+Three tests of the simulation had measured the volume's free space, and now measure the node's, which includes the released blocks. A scenario had waited for the other program to consume the file, and now truncates it.
 
 **Limits.** The other program can still win the instant between a truncation and the write, or take what a long job has freed before that job ends. A copy-on-write file system may report the lack of space only at the fsync, which cannot be repeated.
 A volume or quota of the node's own avoids both.

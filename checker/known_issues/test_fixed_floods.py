@@ -218,3 +218,19 @@ def test_reads_and_the_close_go_on_beside_a_program_that_never_stops_writing(
         stop_event.set()
         for thread in threads:
             thread.join()
+
+
+def test_close_empties_a_full_directory_of_the_report_log(create_deployment: DeploymentFactory) -> None:
+    deployment = create_deployment(format_schedule(600, 60), [FLOODED_METRIC])
+    deployment.mount_tmpfs(deployment.log_directory, 16)
+    deployment.start_servers()
+    deployment.deliver_cohort("common", 60)
+    flood_until_refused(deployment, 0, FLOODED_METRIC)
+    # Small objects take what the large ones have left.
+    for metric, report_count in (FLOODED_METRIC, 16), (METRIC, 1):
+        while deployment.post_reports(seal_singletons(metric, 0, report_count)) == {204}:
+            pass
+    assert time.time() < deployment.schedule.get_end_time(0), "the store has filled too late"
+    wait_until(lambda: deployment.fetch_epoch_state(0) == "closed", "epoch 0 is closed", 90)
+    deployment.wait_for_counts({"common": 60})
+    wait_until(lambda: probe_metrics(deployment, 1, FLOODED_METRIC), "the next epoch takes reports")

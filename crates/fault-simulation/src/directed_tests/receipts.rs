@@ -1508,7 +1508,7 @@ fn early_checkpoints_leave_the_drain_space_to_the_backlog() {
         simulation.kill_relay(id, 60_000);
     }
     simulation.run_for(58_000);
-    let free_bytes = (simulation.hosts[&NodeId(1)].disk.get_available_bytes()).unwrap();
+    let free_bytes = disk_space::get_node_free_bytes(&simulation, NodeId(1));
     assert!(free_bytes >= 256 << 10, "free_bytes={free_bytes}");
     simulation.wait_for_first_close();
     assert_eq!(simulation.count_waiting_reports(), 0);

@@ -16,6 +16,7 @@ use bytes::Bytes;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
+use super::close_space::VolumeSpace;
 use super::{convert_error, limit_duration};
 use crate::keys::is_epoch_object_key;
 use crate::object::allocate_aligned_buffer;
@@ -95,7 +96,7 @@ fn guard_root<T>(
 fn execute_request(root: &Path, request: StoreRequest) -> io::Result<StoreResponse> {
     match request {
         StoreRequest::Create { key, content } => {
-            return create_object(root, &root.join(key), &content);
+            return create_object(root, &key, &content);
         }
         StoreRequest::Read { key } => {
             let content = ignore_missing(read_object(&root.join(key)))?;
@@ -131,7 +132,8 @@ fn execute_request(root: &Path, request: StoreRequest) -> io::Result<StoreRespon
     Ok(StoreResponse::Done)
 }
 
-fn create_object(root: &Path, path: &Path, content: &[u8]) -> io::Result<StoreResponse> {
+fn create_object(root: &Path, key: &str, content: &[u8]) -> io::Result<StoreResponse> {
+    let path = &root.join(key);
     let (file, temporary_path) = create_temporary_file(root, path)?;
     let link_file = || {
         let offset = transfer_blocks(&file, content.as_ptr_range(), |size_bytes| {
@@ -139,6 +141,9 @@ fn create_object(root: &Path, path: &Path, content: &[u8]) -> io::Result<StoreRe
         })?;
         file.write_all_at(&content[offset..], offset as u64)?;
         file.sync_all()?;
+        if let Some(space) = VolumeSpace::measure_volume(root) {
+            space.check_object(root, key, content)?;
+        }
         fs::hard_link(&temporary_path, path)
     };
     let result = link_file();
@@ -387,8 +392,9 @@ mod tests {
         let aligned_index = buffer.as_ptr().addr().wrapping_neg() % 4096;
         for (shift_bytes, size_bytes) in [(0, 256 << 10), (0, 200_001), (1, 256 << 10)] {
             let content = &buffer[aligned_index + shift_bytes..][..size_bytes];
-            let path = (directory.path()).join(format!("{shift_bytes}/{size_bytes}"));
-            let response = create_object(directory.path(), &path, content).unwrap();
+            let key = format!("{shift_bytes}/{size_bytes}");
+            let path = directory.path().join(&key);
+            let response = create_object(directory.path(), &key, content).unwrap();
             assert_eq!(response, StoreResponse::Done);
             assert!(fs::read(&path).unwrap() == content);
             assert!(read_object(&path).unwrap() == content);

@@ -4,6 +4,7 @@
 //! error, or `NotFound`. The cluster's `store_calls` repeats the request.
 
 mod bucket;
+mod close_space;
 mod directory;
 
 use std::path::{Path, PathBuf};
