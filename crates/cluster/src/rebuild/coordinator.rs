@@ -25,6 +25,9 @@ const RETRY_DELAY_MS: u64 = 500;
 const STRAGGLER_AGE_MS: u64 = 10_000;
 /// Each change makes every node save the metadata.
 const PROGRESS_INTERVAL_MS: u64 = 2000;
+/// A rebuild of this size commits its size at once. Until the nodes know it, the replay's own writes
+/// use up the space that they leave to new reports.
+const MIN_URGENT_CLAIM_BYTES: u64 = 4 << 20;
 
 #[derive(Default)]
 pub(super) struct Coordinator {
@@ -286,7 +289,13 @@ impl Run {
             return context.call_store(request, StoreContinuation::Rebuild(call));
         }
         let scanner = std::mem::replace(&mut self.scanner, LogScanner::new(self.id.epoch));
-        self.plan = Some(ReplayPlan::new(self.get_record(), &scanner.into_streams()));
+        let plan = (self.plan).insert(ReplayPlan::new(
+            &self.metadata.epochs[&self.id.epoch],
+            &scanner.into_streams(),
+        ));
+        if plan.compute_unreplayed_bytes() >= MIN_URGENT_CLAIM_BYTES {
+            self.next_progress_ms = context.now_ms();
+        }
         self.next_request_ms = Some(context.now_ms());
     }
 
