@@ -21,6 +21,8 @@ That size shows how many layers were revealed, which the store must not learn, s
 
 The size is unknown until the scan has ended. Refusing everything until then would add an outage to each rebuild, so new reports may take an eighth of the reserve.
 
+The first version left the checkpoints' floor where it was. A replay into the reserve then stopped at 87% with 5 MB of log that no checkpoint could free, so a rebuild lowers that floor too.
+
 **Tests.** `directed_tests/rebuild_space.rs`, and `test_epoch_closes_despite_a_flood_during_its_rebuild` on real processes.
 
 **Cost.** 8 bytes and one key derivation per object. The factor of 2 fits small disks, where the Raft logs count. On large ones that were over half full, new reports are refused during the first part of a rebuild.

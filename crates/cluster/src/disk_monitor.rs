@@ -50,6 +50,9 @@ pub(crate) struct DiskMonitor {
     reserve_bytes: u64,
     /// The reserve that new reports must leave. A rebuild does not lower it.
     report_reserve_bytes: u64,
+    /// The reserve of the checkpoints. A drain does not lower it, because its backlog and the close need
+    /// the rest. A rebuild does, because its replay fits only while checkpoints keep the log short.
+    checkpoint_reserve_bytes: u64,
     drain: DrainAllowance,
     rebuild: RebuildClaim,
     /// The last measurement of the free space, unless it has failed or the next one hangs.
@@ -116,6 +119,7 @@ impl DiskMonitor {
             configured_reserve_bytes: reserve_bytes,
             reserve_bytes,
             report_reserve_bytes: reserve_bytes,
+            checkpoint_reserve_bytes: reserve_bytes,
             rebuild: RebuildClaim::default(),
             drain: DrainAllowance::new(reserve_bytes, reserve_file.base_bytes(), available_bytes),
             measured_bytes: Some(available_bytes),
@@ -179,7 +183,7 @@ impl DiskMonitor {
             true => (self.get_report_bytes(), self.report_reserve_bytes),
             false => (self.get_usable_bytes(), self.reserve_bytes),
         };
-        let floor_bytes = disk_use.get_floor_bytes(reserve_bytes, self.configured_reserve_bytes);
+        let floor_bytes = disk_use.get_floor_bytes(reserve_bytes, self.checkpoint_reserve_bytes);
         free_bytes.checked_sub(floor_bytes)
     }
 
@@ -269,7 +273,7 @@ impl DiskMonitor {
     /// Returns whether a checkpoint of about `size_bytes` fits. That is an estimate, so it counts as at
     /// least the floor.
     pub fn has_checkpoint_space(&self, size_bytes: u64) -> bool {
-        let min_bytes = DiskUse::Checkpoint.get_floor_bytes(0, self.configured_reserve_bytes);
+        let min_bytes = DiskUse::Checkpoint.get_floor_bytes(0, self.checkpoint_reserve_bytes);
         self.has_space(DiskUse::Checkpoint, size_bytes.max(min_bytes))
     }
 
@@ -393,6 +397,10 @@ impl DiskMonitor {
                 });
             }
             self.configured_reserve_bytes
+        };
+        self.checkpoint_reserve_bytes = match has_epoch(EpochRecord::is_rebuilding) {
+            true => self.reserve_bytes,
+            false => self.configured_reserve_bytes,
         };
         self.report_reserve_bytes = match is_ending {
             true => self.reserve_bytes,

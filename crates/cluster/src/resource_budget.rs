@@ -68,15 +68,14 @@ impl ResourceBudget {
 }
 
 impl DiskUse {
-    /// Returns the free space that this use must leave, given the current and the configured reserve.
-    pub fn get_floor_bytes(self, reserve_bytes: u64, configured_bytes: u64) -> u64 {
+    /// Returns the free space that this use must leave, given the current reserve and that of the checkpoints.
+    pub fn get_floor_bytes(self, reserve_bytes: u64, checkpoint_reserve_bytes: u64) -> u64 {
         match self {
             Self::LargeMetric => reserve_bytes.saturating_mul(2),
             Self::LargeEpoch => reserve_bytes.saturating_add(reserve_bytes / 2),
             Self::Reports | Self::Replica => reserve_bytes,
             Self::AcceptedWork => reserve_bytes / 2,
-            // A drain does not lower this one, because its backlog and the close need the rest.
-            Self::Checkpoint => configured_bytes / 4,
+            Self::Checkpoint => checkpoint_reserve_bytes / 4,
         }
     }
 }
