@@ -11,12 +11,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Range;
 
 use asterism_envelope::{Receipt, RelayRole};
 use asterism_protocol::Epoch;
 use bytes::Bytes;
 
-use crate::data::receipts::ReceiptKind;
 use crate::message::{
     Ballot, LookupExtension, Operation, ReceiptQuery, ReceiptStatus, UploadStatus, decode_message,
     encode_message,
@@ -25,24 +25,29 @@ use crate::replication::Replication;
 use crate::state::context::{Context, Purpose};
 use crate::state::peers::OWN_INDEX;
 use crate::state::receipts::truncate_receipt;
-use crate::state::{denials, shared_commits};
+use crate::state::{denials, shared_commits, unconfirmed_copies};
 use crate::{Action, PreparedUpload, Refusal};
 
 pub(crate) const LOOKUP_TIMEOUT_MS: i64 = 1000;
 /// A relay that has not answered is not asked for this long, so that it delays few confirmations.
 const BACKOFF_MS: i64 = 5000;
-/// A relay that has just started or lost a connection soon answers. So a lookup without a result is repeated
-/// for this long, before its upload gets the long delay.
+/// A relay that has just started or lost a connection soon answers, and one with a copy soon confirms it. So a
+/// lookup without a result is repeated for this long, before its upload gets the long delay.
 const REPETITION_PERIOD_MS: i64 = 2500;
 /// Further uploads are refused.
 const MAX_WAITING_BYTES: usize = 8 << 20;
 /// An upload's age is from before its transfer, for which this many takeover delays are added.
 const AGE_MARGIN_FACTOR: i64 = 2;
+/// After this long without a tick, the process was paused, and requests have aged in its sockets.
+const MIN_PAUSE_MS: i64 = 1000;
 
 #[derive(Default)]
 pub(crate) struct ReceiptLookup {
     /// The peer indexes of all other relays.
     peer_indexes: BTreeSet<usize>,
+    tick_ms: Option<i64>,
+    /// From the start of the last pause of this process to its end. Pauses in quick succession count as one.
+    pause_ms: Range<i64>,
     /// The position of this relay's name among all.
     relay_number: u8,
     /// By peer index.
@@ -130,8 +135,8 @@ impl ReceiptLookup {
             return answer_upload(context, request_id, Err(Refusal::Overloaded));
         }
         let margin_ms = AGE_MARGIN_FACTOR * context.settings.get_takeover_delay_ms();
-        let first_attempt_ms =
-            (upload.age_s).map(|age_s| context.now_ms() - 1000 * i64::from(age_s) - margin_ms);
+        let sent_ms = self.find_earliest_arrival_ms(context) - margin_ms;
+        let first_attempt_ms = (upload.age_s).map(|age_s| sent_ms - 1000 * i64::from(age_s));
         self.waiting_bytes += upload.batch.len();
         self.waiting.push(Lookup {
             request_id,
@@ -157,11 +162,11 @@ impl ReceiptLookup {
             ballot: context.denials.create_ballot(0, self.relay_number),
             epochs: Vec::new(),
         });
-        let now_ms = context.now_ms();
+        let sent_ms = self.find_earliest_arrival_ms(context);
         let queries = queries.iter().enumerate().map(|(index, query)| Query {
             receipt: Receipt(query.receipt),
             epoch: epochs.get(index).copied(),
-            first_attempt_ms: (query.age_ms).map(|age_ms| now_ms.saturating_sub_unsigned(age_ms)),
+            first_attempt_ms: (query.age_ms).map(|age_ms| sent_ms.saturating_sub_unsigned(age_ms)),
         });
         let statuses = self.deny_uploads(context, replication, queries, ballot);
         let receiver = Receiver::Peer { request_id };
@@ -211,8 +216,34 @@ impl ReceiptLookup {
         if self.awaits_own_answer && context.now_ms() - self.round_start_ms >= LOOKUP_TIMEOUT_MS {
             self.finish_own_answer(&[]);
         }
+        self.observe_time(context);
         self.waiting.append(&mut self.deferred);
         self.advance_rounds(context, replication);
+    }
+
+    /// Returns since when a request that is read now can have waited in a socket.
+    fn find_earliest_arrival_ms(&mut self, context: &Context) -> i64 {
+        self.observe_time(context);
+        let is_recent =
+            context.now_ms() - self.pause_ms.end < context.settings.get_takeover_delay_ms();
+        match is_recent && !self.pause_ms.is_empty() {
+            true => self.pause_ms.start,
+            false => context.now_ms(),
+        }
+    }
+
+    fn observe_time(&mut self, context: &Context) {
+        let now_ms = context.now_ms();
+        if let Some(tick_ms) = self.tick_ms.replace(now_ms)
+            && now_ms - tick_ms >= MIN_PAUSE_MS
+        {
+            if self.pause_ms.is_empty()
+                || tick_ms - self.pause_ms.end >= context.settings.get_takeover_delay_ms()
+            {
+                self.pause_ms.start = tick_ms;
+            }
+            self.pause_ms.end = now_ms;
+        }
     }
 
     /// Ends the current round if it has all answers, and starts the next.
@@ -240,7 +271,7 @@ impl ReceiptLookup {
         }
         let is_copied = lookup.statuses.iter().any(|status| status.is_copied);
         let is_first_copy = !is_copied && lookup.is_denied(context);
-        if !is_first_copy && !is_copied && lookup.first_attempt_ms.is_some() {
+        if is_copied || (!is_first_copy && lookup.first_attempt_ms.is_some()) {
             let is_overdue = context.now_ms() - lookup.arrival_ms >= REPETITION_PERIOD_MS;
             if !is_overdue && self.waiting_bytes + upload_bytes <= MAX_WAITING_BYTES / 2 {
                 (lookup.statuses, lookup.is_repeated) = (Vec::new(), true);
@@ -401,6 +432,9 @@ fn deny_upload(context: &mut Context, query: &Query, ballot: Ballot) -> UploadSt
         is_copied: shared_commits::has_copy(context, fingerprint),
         ..UploadStatus::default()
     };
+    if status.is_copied && !status.is_confirmed {
+        unconfirmed_copies::start_transfer(context, fingerprint);
+    }
     let Some(time_ms) = query.first_attempt_ms else {
         return status;
     };
@@ -415,7 +449,7 @@ fn deny_upload(context: &mut Context, query: &Query, ballot: Ballot) -> UploadSt
         return status;
     }
     status.denies_write = shared_commits::knows_writes_since(context, time_ms)
-        && !(context.receipts).has_fingerprint(ReceiptKind::Offered, fingerprint);
+        && !shared_commits::has_offer(context, fingerprint);
     if let Some(epoch) = query
         .epoch
         .filter(|&epoch| context.record.check_copy(epoch).is_ok())

@@ -70,6 +70,13 @@ pub(crate) enum Operation {
     RecoverCommits { process_id: u64 },
     /// Is answered once the witnesses have a version of the peer's disk that has this part of a journal.
     AwaitWitnesses(FilePrefix),
+    /// Ends the appends to a journal, and asks for those of `fingerprints` that the peer may have stored.
+    /// None was sent before `age_ms`.
+    AbortJournal {
+        id: FileId,
+        age_ms: u64,
+        fingerprints: Vec<Fingerprint>,
+    },
 }
 
 /// Orders the lookups of an upload. A first attempt has 0.

@@ -153,6 +153,18 @@ pub(crate) fn decrypt_commits(
     Some(batches)
 }
 
+/// Returns the first `size_bytes` of the journal `id`, if they are intact commits.
+pub(crate) fn read_commits(disk: &dyn Disk, id: FileId, size_bytes: u64) -> Option<Bytes> {
+    let file = disk.open_file(&id.to_path()).ok()?;
+    let pages = Bytes::from(file.read_range(0, size_bytes as usize).ok()?.into_owned());
+    decrypt_commits(
+        &FileDecoder::open(&*pages).ok()?,
+        0,
+        std::slice::from_ref(&pages),
+    )?;
+    Some(pages)
+}
+
 /// Appends the batches from `offset` up to the first invalid block to `batches`, and returns the offset
 /// of that block.
 pub(super) fn read_journal(

@@ -77,6 +77,10 @@ pub(crate) enum Output {
         available_bytes: u64,
     },
     DenialsSaved(io::Result<()>),
+    JournalRead {
+        prefix: FilePrefix,
+        pages: Option<Bytes>,
+    },
     RecordSaved(io::Result<Box<record::Record>>),
     VersionSaved(io::Result<()>),
 }

@@ -28,7 +28,7 @@ pub(crate) enum ReceiptKind {
     Confirmed,
     /// This relay has stored it for a peer, which has not told of a receipt.
     Copied,
-    /// This relay has sent it to a successor, and has given no receipt.
+    /// A successor may have stored it for this relay, which has given no receipt.
     Offered,
     /// This relay has told a lookup that it does not have it.
     Denied,

@@ -106,6 +106,7 @@ impl Confirmations {
         };
         if result.is_ok() {
             context.shared_commits.confirm_prefix(prefix);
+            context.failed_offers.confirm_prefix(prefix);
         }
         Some((self.queue.pop_front()?.uploads, result))
     }

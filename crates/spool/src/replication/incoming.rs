@@ -215,6 +215,7 @@ impl Append {
                     .any(|&(fingerprint, ballot)| denials::is_denied(context, fingerprint, ballot))
         };
         if (context.shared_commits).is_fenced(self.sender_index, uploads.process_ids)
+            || (!uploads.commits.is_empty() && context.failed_offers.is_aborted(self.prefix.id))
             || commits.clone().any(is_denied)
         {
             return false;

@@ -10,11 +10,8 @@ use super::journal::{COMMIT_TIMEOUT_MS, Commit, Journal};
 use super::links::{COMMIT_ROUND_TRIP_COUNT, Links};
 use super::mixer::Mixer;
 use super::shedding::LoadShedder;
-use crate::data::receipts::ReceiptKind;
 use crate::data::{FileId, Pool};
 use crate::state::context::Context;
-use crate::state::receipts::truncate_receipt;
-use crate::state::shared_commits;
 use crate::{Action, Now, PreparedUpload, Refusal, UploadFailure};
 
 const MIN_COMMIT_INTERVAL_MS: i64 = 15;
@@ -306,14 +303,6 @@ impl Requests {
             if result.is_ok() {
                 context.receipts.insert(upload.pool.epoch, upload.receipt);
                 self.stored_envelope_total += u64::from(upload.envelope_count);
-            } else if result == Err(UploadFailure::Unknown) {
-                let (epoch, fingerprint) = (upload.pool.epoch, truncate_receipt(upload.receipt));
-                shared_commits::record_fingerprints(
-                    context,
-                    ReceiptKind::Offered,
-                    epoch,
-                    &[fingerprint],
-                );
             }
             let result = result.map(|()| upload.receipt);
             let ids = self.waiters.remove(&upload.receipt).into_iter().flatten();

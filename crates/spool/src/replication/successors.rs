@@ -8,7 +8,7 @@ use super::ReplicationCall;
 use super::journal::COMMIT_SIZE_BYTES;
 use super::links::Links;
 use crate::data::FilePrefix;
-use crate::message::{AppendedUploads, CommitUploads, Operation};
+use crate::message::{CommitUploads, Operation};
 use crate::state::context::Context;
 use crate::state::shared_commits;
 
@@ -216,17 +216,15 @@ impl Successors {
                 uploads.is_unconditional |= index < copied_count;
                 uploads
             });
-            let operation = match context.peers[peer_index].get_fingerprint_status() {
-                Some(status) => Operation::AppendCommits {
-                    prefix,
-                    offset,
-                    uploads: AppendedUploads {
-                        process_ids: [context.shared_commits.process_id, status.sender_process_id],
-                        commits: commits.collect(),
+            let operation =
+                match shared_commits::name_uploads(context, peer_index, commits.collect()) {
+                    Some(uploads) => Operation::AppendCommits {
+                        prefix,
+                        offset,
+                        uploads,
                     },
-                },
-                None => Operation::AppendJournal { prefix, offset },
-            };
+                    None => Operation::AppendJournal { prefix, offset },
+                };
             context.call_peer(peer_index, ReplicationCall::Append(call), operation, &pages);
         }
     }

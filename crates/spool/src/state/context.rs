@@ -11,6 +11,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::denials::Denials;
 use super::disk_health::DiskHealth;
+use super::failed_offers::{AbortCall, FailedOffers};
 use super::files::{File, FileState, Files};
 use super::lease::{Arbiter, ClusterLease, Ownership};
 use super::peers::Peers;
@@ -18,10 +19,11 @@ use super::poll_lists::FileStatuses;
 use super::receipts::Receipts;
 use super::shared_commits::SharedCommits;
 use super::sources::Sources;
+use super::unconfirmed_copies::UnconfirmedCopies;
 use super::versions::Versions;
 use super::witnesses::Witnesses;
 use crate::data::record::Record;
-use crate::data::{FileId, FileRange, Header, Layout, Output, Pool, ReadError};
+use crate::data::{FileId, FilePrefix, FileRange, Header, Layout, Output, Pool, ReadError};
 use crate::delivery::clock::Clock;
 use crate::message::{FileStatus, Operation, Request, encode_message};
 use crate::replication::ReplicationCall;
@@ -54,6 +56,8 @@ pub(crate) struct Context {
     pub receipts: Receipts,
     pub denials: Denials,
     pub shared_commits: SharedCommits,
+    pub failed_offers: FailedOffers,
+    pub unconfirmed_copies: UnconfirmedCopies,
     pub disk: DiskHealth,
     pub lease: Option<ClusterLease>,
     /// Whether collectors and the disk worked at the last tick.
@@ -79,6 +83,9 @@ pub(crate) enum Purpose {
     Release,
     Lookup,
     Recovery,
+    Abort(AbortCall),
+    /// The transfer of an unconfirmed copy, or the wait for the witnesses of that prefix.
+    Transfer(Option<FilePrefix>),
     EnvelopeCount(FileId),
     Replication(ReplicationCall),
 }
@@ -90,6 +97,8 @@ impl Context {
         Self {
             shared_commits: SharedCommits::new(instance_id, &record, now),
             denials: Denials::default(),
+            failed_offers: FailedOffers::default(),
+            unconfirmed_copies: UnconfirmedCopies::default(),
             peers: Peers::new(&settings.name),
             settings,
             now,

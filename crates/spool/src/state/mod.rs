@@ -6,6 +6,7 @@ pub(crate) mod context;
 pub(crate) mod denials;
 pub(crate) mod disk_health;
 pub(crate) mod epochs;
+mod failed_offers;
 pub(crate) mod files;
 pub(crate) mod lease;
 pub(crate) mod merge;
@@ -18,6 +19,7 @@ mod report;
 pub(crate) mod shared_commits;
 mod sources;
 mod startup;
+pub(crate) mod unconfirmed_copies;
 mod verification;
 pub(crate) mod versions;
 mod witnesses;
@@ -35,7 +37,7 @@ use crate::data::Output;
 use crate::delivery::{lag, schedule, sender};
 use crate::lookup::{LOOKUP_TIMEOUT_MS, ReceiptLookup};
 use crate::message::{NEEDS_LIST, Operation, Request, decode_message, encode_message};
-use crate::replication::{Answer, Replication};
+use crate::replication::{Answer, COMMIT_TIMEOUT_MS, Replication};
 use crate::{Action, Event, Now, PeerError, PreparedUpload, SpoolSettings};
 
 pub(crate) const POLL_TIMEOUT_MS: i64 = 2000;
@@ -199,6 +201,8 @@ impl SpoolState {
         context.receipts.expire_receipts(now_ms);
         context.denials.expire_ballots(now_ms);
         shared_commits::advance_logs(context);
+        failed_offers::send_requests(context);
+        unconfirmed_copies::advance_copies(context);
         self.lookup.handle_tick(context, &mut self.replication);
         self.replication.expire_requests(context);
         versions::expire_entries(context, &self.checkpoint);
@@ -234,6 +238,7 @@ impl SpoolState {
             let timeout_ms = match call.purpose {
                 Purpose::Poll(_) | Purpose::Release | Purpose::EnvelopeCount(_) => POLL_TIMEOUT_MS,
                 Purpose::Lookup => LOOKUP_TIMEOUT_MS,
+                Purpose::Abort(_) | Purpose::Transfer(_) => COMMIT_TIMEOUT_MS,
                 Purpose::Recovery => self.context.settings.get_copy_timeout_ms(),
                 Purpose::Replication(purpose) => {
                     purpose.get_timeout_ms(&self.context.settings, &peers[call.peer_index])
@@ -388,6 +393,16 @@ impl SpoolState {
                 );
                 Ok(None)
             }
+            Operation::AbortJournal {
+                id,
+                age_ms,
+                fingerprints,
+            } => Ok(Some(failed_offers::abort_journal(
+                context,
+                id,
+                age_ms,
+                fingerprints,
+            ))),
             Operation::RecoverCommits { process_id } => {
                 shared_commits::answer_recovery(context, sender_index, process_id)
             }
@@ -427,7 +442,11 @@ impl SpoolState {
                 (self.polls).handle_response(context, peer_index, sent_ms, files, response);
                 self.replication.finish_poll(context, peer_index, sent_ms);
             }
-            Purpose::Release => {}
+            Purpose::Release | Purpose::Transfer(None) => {}
+            Purpose::Transfer(Some(prefix)) => {
+                unconfirmed_copies::finish_call(context, prefix, response)
+            }
+            Purpose::Abort(call) => failed_offers::finish_call(context, peer_index, call, response),
             Purpose::Recovery => shared_commits::finish_recovery(context, peer_index, response),
             Purpose::EnvelopeCount(id) => {
                 let count = response.and_then(|bytes| decode_message(&bytes).ok()?.0);
@@ -467,6 +486,9 @@ impl SpoolState {
                 (context.receipts).finish_update(are_receipts_saved, &erased_epochs);
                 context.disk.available_bytes = available_bytes;
                 self.cleanup.finish_job(context, &self.checkpoint, sizes);
+            }
+            Output::JournalRead { prefix, pages } => {
+                _ = unconfirmed_copies::send_journal(context, prefix, pages)
             }
             Output::DenialsSaved(result) => {
                 (self.lookup).finish_save(context, &mut self.replication, result)

@@ -19,8 +19,8 @@ use crate::data::receipts::{Fingerprint, HOUR_MS, ReceiptKind};
 use crate::data::record::Record;
 use crate::data::{FileId, FilePrefix};
 use crate::message::{
-    CommitUploads, Coverage, FingerprintStatus, Operation, RecoveredCommits, SharedCommit,
-    decode_message, encode_message,
+    AppendedUploads, CommitUploads, Coverage, FingerprintStatus, Operation, RecoveredCommits,
+    SharedCommit, decode_message, encode_message,
 };
 use crate::replication::Answer;
 use crate::{Now, Refusal};
@@ -40,7 +40,7 @@ const MAX_FINGERPRINT_COUNT: usize = 1 << 19;
 const DISTANT_PAST_MS: i64 = -2 * LIFETIME_MS;
 
 pub(crate) struct SharedCommits {
-    pub process_id: u64,
+    process_id: u64,
     start_ms: i64,
     /// By peer index.
     logs: BTreeMap<usize, CommitLog>,
@@ -61,7 +61,7 @@ pub(crate) struct SharedCommits {
 struct CommitLog {
     entries: VecDeque<LogEntry>,
     fingerprint_count: usize,
-    /// The copies among `entries` that are not in the receipts yet start at or after this index.
+    /// The entries from here on still wait for their confirmation. No other structure has them.
     first_unrecorded_index: usize,
     /// The number of the neighbor's answers with [`FingerprintStatus::is_saved`].
     answer_count: i64,
@@ -166,7 +166,7 @@ impl CommitLog {
 }
 
 impl SharedCommit {
-    fn is_within(&self, prefix: FilePrefix) -> bool {
+    pub fn is_within(&self, prefix: FilePrefix) -> bool {
         self.prefix.id == prefix.id && self.prefix.envelope_count <= prefix.envelope_count
     }
 
@@ -220,14 +220,60 @@ pub(crate) fn record_fingerprints(
     }
 }
 
-/// Returns whether this relay has stored a copy of the upload, and does not know of its receipt.
-pub(crate) fn has_copy(context: &Context, fingerprint: Fingerprint) -> bool {
+/// Returns the part of an append that names `commits`, unless the peer is of an earlier release.
+pub(crate) fn name_uploads(
+    context: &Context,
+    peer_index: usize,
+    commits: Vec<CommitUploads>,
+) -> Option<AppendedUploads> {
+    let status = context.peers[peer_index].get_fingerprint_status()?;
+    Some(AppendedUploads {
+        process_ids: [context.shared_commits.process_id, status.sender_process_id],
+        commits,
+    })
+}
+
+/// Records that the uploads of a peer's journal up to `prefix` have a receipt, or may get one.
+pub(super) fn confirm_copies(context: &mut Context, prefix: FilePrefix) {
+    let mut commits = context.unconfirmed_copies.take_commits(prefix);
+    for log in context.shared_commits.logs.values_mut() {
+        for (index, LogEntry { commit, .. }) in log.entries.iter_mut().enumerate() {
+            if commit.is_unconfirmed_copy() && commit.is_within(prefix) {
+                commit.is_confirmed = true;
+                commits.extend((index >= log.first_unrecorded_index).then(|| commit.clone()));
+            }
+        }
+    }
+    for commit in commits {
+        record_fingerprints(
+            context,
+            ReceiptKind::Confirmed,
+            prefix.id.epoch,
+            &commit.fingerprints,
+        );
+    }
+}
+
+/// Iterates over the commits of the last seconds that have no confirmation yet.
+pub(super) fn iterate_recent_commits(context: &Context) -> impl Iterator<Item = &SharedCommit> {
     let logs = context.shared_commits.logs.values();
-    let mut entries = logs.flat_map(|log| log.entries.range(log.first_unrecorded_index..));
+    let entries = logs.flat_map(|log| log.entries.range(log.first_unrecorded_index..));
+    (entries.map(|entry| &entry.commit)).filter(|commit| !commit.is_confirmed)
+}
+
+/// Returns whether this relay has stored a copy of the upload before it knew of a receipt.
+pub(crate) fn has_copy(context: &Context, fingerprint: Fingerprint) -> bool {
     (context.receipts).has_fingerprint(ReceiptKind::Copied, fingerprint)
-        || entries.any(|LogEntry { commit, .. }| {
-            commit.is_unconfirmed_copy() && commit.fingerprints.contains(&fingerprint)
-        })
+        || iterate_recent_commits(context)
+            .any(|commit| !commit.is_writer && commit.fingerprints.contains(&fingerprint))
+}
+
+/// Returns whether a successor may have stored the upload for this relay, which has given no receipt.
+pub(crate) fn has_offer(context: &Context, fingerprint: Fingerprint) -> bool {
+    (context.receipts).has_fingerprint(ReceiptKind::Offered, fingerprint)
+        || context.failed_offers.has_upload(fingerprint)
+        || iterate_recent_commits(context)
+            .any(|commit| commit.is_writer && commit.fingerprints.contains(&fingerprint))
 }
 
 /// Returns whether this relay knows all uploads that it has sent to a successor since `time_ms`.
@@ -267,6 +313,9 @@ pub(super) fn advance_logs(context: &mut Context) {
             if commit.is_unconfirmed_copy() {
                 let epoch = commit.prefix.id.epoch;
                 record_fingerprints(context, ReceiptKind::Copied, epoch, &commit.fingerprints);
+                context.unconfirmed_copies.add_commit(commit.clone());
+            } else if !commit.is_confirmed {
+                (context.failed_offers).add_offer(*index, commit.clone(), *added_ms);
             }
             log.first_unrecorded_index += 1;
         }
@@ -304,7 +353,8 @@ pub(super) fn create_status(context: &Context, sender_index: Option<usize>) -> F
     FingerprintStatus {
         sender_process_id: log.and_then(|log| log.peer_process_id).unwrap_or(0),
         is_saved: now_ms - context.receipts.saved_ms <= MAX_SAVE_AGE_MS
-            && log.is_some_and(|log| matches!(log.recovery, Recovery::Finished(_))),
+            && log.is_some_and(|log| matches!(log.recovery, Recovery::Finished(_)))
+            && sender_index.is_some_and(|index| !context.failed_offers.has_offers_to(index)),
         coverage: (shared.recovered_disk_id == Some(context.record.disk.disk_id))
             .then(|| coverage.shift_by(-now_ms)),
         confirmed_prefixes: prefixes.into_values().collect(),
@@ -334,15 +384,6 @@ pub(super) fn handle_poll_answer(context: &mut Context, peer_index: usize) {
             log.peer_coverage = coverage.or(log.peer_coverage);
         }
     }
-    for LogEntry { commit, .. } in &mut log.entries {
-        if commit.is_unconfirmed_copy()
-            && (status.confirmed_prefixes.iter()).any(|&prefix| commit.is_within(prefix))
-        {
-            commit.is_confirmed = true;
-            let epoch = commit.prefix.id.epoch;
-            record_fingerprints(context, ReceiptKind::Confirmed, epoch, &commit.fingerprints);
-        }
-    }
     if let Recovery::Pending = log.recovery {
         log.recovery = Recovery::Running;
         let process_id = context.shared_commits.process_id;
@@ -350,6 +391,9 @@ pub(super) fn handle_poll_answer(context: &mut Context, peer_index: usize) {
         context.call_peer(peer_index, Purpose::Recovery, operation, &[]);
     }
     context.shared_commits.logs.insert(peer_index, log);
+    for prefix in status.confirmed_prefixes {
+        confirm_copies(context, prefix);
+    }
 }
 
 pub(super) fn answer_recovery(
@@ -462,7 +506,7 @@ fn sends_fingerprints(context: &Context, peer_index: usize) -> bool {
         || (context.receipts.are_peers_upgraded && !has_answered)
 }
 
-fn is_open(record: &Record, epoch: Epoch) -> bool {
+pub(super) fn is_open(record: &Record, epoch: Epoch) -> bool {
     record
         .epochs
         .get(&epoch)

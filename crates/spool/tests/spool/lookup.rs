@@ -140,6 +140,72 @@ fn confirmed_upload_is_recognized_after_any_fault_of_its_relay() {
 }
 
 #[test]
+fn upload_whose_writer_dies_before_its_receipt_is_confirmed_and_not_stored_again() {
+    // The retry arrives before the takeover, or after the delivery.
+    for (lead_ms, wait_ms) in (2..40)
+        .step_by(6)
+        .flat_map(|ms| [(ms, 100), (ms, 2 * DELAY_MS)])
+    {
+        let mut world = start_world(7);
+        world.retry_query = Some(RetryQuery { age_s: 128 });
+        world.submit_envelopes(0, 0, EPOCH, false, 200);
+        world.run_for(lead_ms);
+        world.kill_relay(0);
+        world.run_for(wait_ms);
+        assert_eq!(
+            count_timely_envelopes(&mut world, 4),
+            200,
+            "{lead_ms} {wait_ms}"
+        );
+        world.run_for(21 * DELAY_MS);
+        assert_eq!(world.count_duplicates(), 0, "{lead_ms} {wait_ms}");
+    }
+}
+
+#[test]
+fn receipt_for_the_copy_of_a_dead_writer_survives_the_loss_of_that_copy() {
+    let mut world = start_world(7);
+    world.broken_links.insert((1, 0));
+    world.submit_envelopes(0, 0, EPOCH, false, 200);
+    world.run_for(50);
+    world.kill_relay(0);
+    world.submit_envelopes(4, 0, EPOCH, true, 200);
+    world.await_answer(0).unwrap();
+    world.kill_relay(1);
+    world.run_for(21 * DELAY_MS);
+    assert_eq!(world.deliveries.len(), 200);
+    assert!(world.deliveries[199].time_ms < world.now_ms - 19 * DELAY_MS);
+}
+
+#[test]
+fn retry_of_a_failed_commit_is_on_time_although_the_successor_fails_later() {
+    let mut world = start_world(7);
+    world.retry_query = Some(RetryQuery { age_s: 16 });
+    world.isolate_relay(0);
+    world.submit_envelopes(0, 0, EPOCH, false, 200);
+    assert_eq!(world.await_answer(0), Err(UploadFailure::Unknown));
+    world.broken_links.clear();
+    world.run_for(5000);
+    world.kill_relay(1);
+    assert_eq!(count_timely_envelopes(&mut world, 4), 200);
+}
+
+#[test]
+fn retry_that_has_waited_in_a_paused_relay_is_older_than_its_age() {
+    let mut world = start_world(7);
+    world.journal_observer = Some(JournalObserver::default());
+    world.submit_envelopes(0, 0, EPOCH, false, 200);
+    world.await_answer(0).unwrap();
+    world.relays[4].paused_until_ms = world.now_ms + 20_000;
+    world.submit_envelopes(4, 0, EPOCH, true, 200);
+    // Both holders forget the upload.
+    (0..2).for_each(|index| world.restart_relay(index));
+    world.run_for(30_000);
+    assert_eq!(world.answers[&0], Ok(()));
+    assert_eq!(world.journal_observer.unwrap().duplicate_count(), 0);
+}
+
+#[test]
 fn first_attempt_in_a_paused_relay_is_refused_after_its_retry() {
     // The denial outlasts its ballot, and a power loss of each relay that has given it.
     for (pause_ms, has_restarts) in [(5000, false), (700_000, false), (60_000, true)] {

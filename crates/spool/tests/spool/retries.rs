@@ -267,3 +267,51 @@ fn no_upload_has_the_normal_delay_twice_after_overlapping_faults() {
         );
     }
 }
+
+#[test]
+fn every_retry_is_on_time_after_one_fault_at_a_time() {
+    for seed in list_seeds() {
+        let mut clients = Clients::start(seed, [3, 5][seed as usize % 2]);
+        let mut faults = Vec::new();
+        for _ in 0..4 {
+            clients.run_for(8000..9000);
+            let (fault, index) = clients.draw_fault();
+            faults.push((clients.world.now_ms, fault, index));
+            clients.start_fault(fault, index);
+            let duration_ms = 1 << clients.rng.random_range(3..15);
+            clients.run_for(STEP_MS..duration_ms);
+            clients.end_fault(fault, index);
+        }
+        clients.finish_uploads(seed);
+        let late_uploads = clients.list_late_uploads(DELAY_MS + 2 * TAKEOVER_MS);
+        let times_ms = late_uploads
+            .iter()
+            .map(|number| clients.receipt_times_ms[number]);
+        assert_eq!(Vec::from_iter(times_ms), [0; 0], "seed={seed}: {faults:?}");
+    }
+}
+
+#[test]
+fn every_retry_is_on_time_after_a_rolling_restart_and_the_failure_of_one_relay() {
+    for seed in list_seeds() {
+        let relay_count = [2, 3, 5][seed as usize % 3];
+        let mut clients = Clients::start(seed, relay_count);
+        for index in 0..relay_count {
+            clients.run_for(3000..4000);
+            clients.start_fault(Fault::PowerLoss, index);
+            clients.run_for(STEP_MS..1000);
+            clients.end_fault(Fault::PowerLoss, index);
+        }
+        // Until the takeover, the last commits of a relay that has crashed have only one copy.
+        clients.run_for(2 * TAKEOVER_MS..3 * TAKEOVER_MS);
+        if relay_count > 2 {
+            clients.start_fault(Fault::Crash, 0);
+        }
+        clients.finish_uploads(seed);
+        assert_eq!(
+            clients.list_late_uploads(DELAY_MS + 600),
+            [0; 0],
+            "seed={seed}"
+        );
+    }
+}
