@@ -309,7 +309,7 @@ fn every_retry_is_on_time_after_a_rolling_restart_and_the_failure_of_one_relay()
         }
         clients.finish_uploads(seed);
         assert_eq!(
-            clients.list_late_uploads(DELAY_MS + 600),
+            clients.list_late_uploads(DELAY_MS + 2 * TAKEOVER_MS),
             [0; 0],
             "seed={seed}"
         );
