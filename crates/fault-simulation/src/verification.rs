@@ -39,7 +39,7 @@ impl Simulation {
         self.check_epoch_keys(view);
         for (&epoch, record) in &view.epochs {
             if record.is_incomplete {
-                self.record_undecidable_epochs();
+                self.record_double_losses();
             }
             let may_be_marked = self.may_mark_epoch(epoch);
             // The mark of an epoch that no node has created is a stopped record.

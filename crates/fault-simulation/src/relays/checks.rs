@@ -46,13 +46,12 @@ impl Simulation {
         }
     }
 
-    /// Returns whether the faults can destroy every copy of a report of `epoch`, or the proof
-    /// that one has survived.
+    /// Returns whether the faults can destroy every copy of a report of `epoch`.
     pub fn may_mark_epoch(&self, epoch: Epoch) -> bool {
         match self.scenario.get_data_loss() {
-            Some(DataLoss::RelayDisks) => true,
+            Some(DataLoss::RelayDisks) => self.relays.faults.double_loss_epochs.contains(&epoch),
             Some(DataLoss::NodeMajority) if !self.model.is_log_complete => true,
-            _ => self.relays.faults.undecidable_epochs.contains(&epoch),
+            _ => false,
         }
     }
 
@@ -63,13 +62,20 @@ impl Simulation {
     }
 
     fn sample_faults(&mut self) {
-        self.record_undecidable_epochs();
+        self.record_double_losses();
         let are_healthy = [
             self.faults.is_idle() && self.are_all_ready(),
             self.relays.faults.is_idle() && self.are_relays_healthy(),
         ];
-        if (self.get_profiles().into_iter().zip(are_healthy))
-            .any(|(profile, is_healthy)| profile == Profile::Overlapping && !is_healthy)
+        if are_healthy[1] {
+            self.end_fault_periods();
+        }
+        let down_hosts = self.hosts.values().filter(|host| host.process.is_none());
+        let lacks_majority = down_hosts.count() > self.scenario.get_minority_size();
+        let [node_profile, relay_profile] = self.get_profiles();
+        if ((self.count_impaired_relays() > 1 || lacks_majority)
+            && relay_profile == Profile::Overlapping)
+            || (!are_healthy[0] && node_profile == Profile::Overlapping)
             || self.store.outage.is_some()
         {
             self.relays.overlap_times_ms.push(self.now_ms);
@@ -78,6 +84,7 @@ impl Simulation {
             self.relays.unhealthy_ms = self.now_ms;
         } else if self.now_ms - self.relays.unhealthy_ms >= ERASURE_MARGIN_MS {
             (self.relays.hosts.values_mut()).for_each(|host| host.restored_epochs.clear());
+            self.clear_repaired_losses();
         }
     }
 
@@ -145,14 +152,17 @@ impl Simulation {
             .disk_id
             .or(report.is_synchronized.then_some(report.disk_id));
         assert!(
-            host.has_lost_data || host.disk_id.is_none_or(|disk_id| disk_id == report.disk_id),
+            host.has_lost_data
+                || host.has_repaired_data
+                || host.disk_id.is_none_or(|disk_id| disk_id == report.disk_id),
             "{id} reports a loss of data, but its disk is intact"
         );
     }
 
     fn check_relay_status(&mut self, status: &ClusterStatus) {
-        self.relays.is_zone_tolerant =
-            (status.health.find_cause(CauseCode::RelayZoneDependency)).is_none();
+        self.record_double_losses();
+        self.relays.is_zone_tolerant = !self.relays.faults.is_replacing
+            && (status.health.find_cause(CauseCode::RelayZoneDependency)).is_none();
         let is_unexpected = |&epoch: &Epoch| !self.may_mark_epoch(epoch);
         let incident = status.health.causes.iter().find(|cause| {
             cause.has_code(CauseCode::RelayEnvelopesLost) && cause.epochs.iter().any(is_unexpected)
@@ -194,8 +204,8 @@ impl Simulation {
         }
     }
 
-    /// The readers check the rest of P3, from the commit to the reveal. Overlapping faults, and an
-    /// outage of the report log's store, postpone a deadline until they have ended.
+    /// The readers check the rest of P3, from the commit to the reveal. Faults of two relays at once,
+    /// overlapping faults of the nodes, and an outage of the store postpone a deadline until they have ended.
     fn check_delays(&self) {
         let margin_ms = match self.get_profiles() {
             [Profile::Healthy, Profile::Healthy] => HEALTHY_DELIVERY_MARGIN_MS,

@@ -1,13 +1,13 @@
 //! The faults of relays, and the schedule that draws them beside those of the nodes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::Path;
 
 use asterism_cluster::Event;
 use asterism_cluster_api::{AdminCommand, ClusterStatus};
 use asterism_protocol::Epoch;
-use asterism_storage::MemoryDisk;
+use asterism_storage::{Disk, MemoryDisk};
 use bytes::Bytes;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -116,14 +116,15 @@ pub(crate) struct RelayFaults {
     /// zones, all relays of its zone lose data together.
     faulty_relay: Option<RelayId>,
     has_hidden_damage: bool,
-    is_replacing: bool,
-    /// Whether a machine has booted, or a disk was destroyed, since all relays were healthy.
-    has_booted: bool,
-    has_destroyed_disk: bool,
-    /// The epochs that were not closed while both held. A boot may have restored a snapshot, and
-    /// only the destroyed disk could have shown that, so the cluster must assume a loss.
-    pub undecidable_epochs: BTreeSet<Epoch>,
-    active_count: usize,
+    pub(super) is_replacing: bool,
+    /// The disks that forced removals have destroyed since all servers were healthy.
+    destroyed_disk_count: usize,
+    /// The epochs whose uploads two relays may have lost, before either had its copies again.
+    pub double_loss_epochs: BTreeSet<Epoch>,
+    /// The number of steps that are scheduled for each relay. It has no zeros.
+    active_counts: BTreeMap<RelayId, usize>,
+    /// The relays that have not been healthy since their last fault.
+    impaired_ids: BTreeSet<RelayId>,
     removed_ids: BTreeSet<RelayId>,
     pub used_ids: BTreeSet<RelayId>,
     /// For each victim of a random fault, the time from its start until all relays were healthy again.
@@ -132,7 +133,7 @@ pub(crate) struct RelayFaults {
 
 impl RelayFaults {
     pub fn is_idle(&self) -> bool {
-        self.active_count == 0 && !self.is_replacing
+        self.active_counts.is_empty() && !self.is_replacing
     }
 }
 
@@ -145,7 +146,9 @@ impl Simulation {
                 return;
             }
             let is_healthy = simulation.relays.faults.is_idle() && simulation.are_relays_healthy();
-            simulation.record_undecidable_epochs();
+            if is_healthy {
+                simulation.end_fault_periods();
+            }
             // Once `/healthz` answers 200 everywhere, any other disk may be lost.
             if is_healthy || profile == Profile::Overlapping {
                 simulation.inject_relay_fault();
@@ -154,24 +157,59 @@ impl Simulation {
         });
     }
 
-    pub fn record_undecidable_epochs(&mut self) {
-        let is_healthy = self.relays.faults.is_idle() && self.are_relays_healthy();
+    /// Runs at least once per second, and before a mark is checked.
+    pub fn record_double_losses(&mut self) {
+        let hosts = self.relays.hosts.values();
+        let loss_count = hosts.filter(|host| host.has_lost_data).count();
         let start_ms = self.now_ms - self.get_log_time_ms();
         let faults = &mut self.relays.faults;
-        if faults.has_booted && faults.has_destroyed_disk {
+        if loss_count + faults.destroyed_disk_count >= 2 {
             // Relays confirm uploads of an epoch from its announcement on.
             let epochs = self.scenario.schedules().iter().flat_map(|schedule| {
                 (schedule.epoch_at(start_ms))
                     .iterate_through(schedule.get_announced_epoch(self.now_ms))
             });
-            (faults.undecidable_epochs)
+            (faults.double_loss_epochs)
                 .extend(epochs.filter(|epoch| !self.model.closed_epochs.contains(epoch)));
         }
-        for period_ms in faults.periods_ms.iter_mut().filter(|_| is_healthy) {
+    }
+
+    /// Runs while all relays are healthy.
+    pub(super) fn end_fault_periods(&mut self) {
+        for period_ms in &mut self.relays.faults.periods_ms {
             period_ms.end = period_ms.end.min(self.now_ms);
         }
-        faults.has_booted &= !is_healthy;
-        faults.has_destroyed_disk &= !is_healthy;
+    }
+
+    /// Runs while all servers are healthy. Damage that no relay has read yet is not repaired, nor is a
+    /// rollback that no witness has shown yet.
+    pub(super) fn clear_repaired_losses(&mut self) {
+        for id in self.list_relays() {
+            let (process, now) = self.get_relay(id);
+            if !process.spool.get_status(now).is_verified {
+                return;
+            }
+        }
+        self.relays.faults.destroyed_disk_count = 0;
+        for host in self.relays.hosts.values_mut() {
+            (host.damaged_paths).retain(|path| host.disk.get_file_status(path).is_ok());
+            host.has_repaired_data |= host.has_lost_data;
+            host.has_lost_data &= !host.damaged_paths.is_empty();
+        }
+    }
+
+    /// Counts the relays that have a fault, or have not recovered from their last.
+    pub(super) fn count_impaired_relays(&mut self) -> usize {
+        for id in self.relays.faults.impaired_ids.clone() {
+            let is_recovered = match self.relays.hosts.contains_key(&id) {
+                true => self.is_relay_healthy(id),
+                false => !self.relays.faults.is_replacing,
+            };
+            if is_recovered && !self.relays.faults.active_counts.contains_key(&id) {
+                self.relays.faults.impaired_ids.remove(&id);
+            }
+        }
+        self.relays.faults.impaired_ids.len()
     }
 
     fn inject_relay_fault(&mut self) {
@@ -250,8 +288,6 @@ impl Simulation {
         let disk = &self.get_relay_host(id).disk;
         disk.lose_power();
         disk.remount();
-        self.relays.faults.has_booted = true;
-        self.record_undecidable_epochs();
     }
 
     pub fn pause_relay(&mut self, id: RelayId, duration_ms: u64) {
@@ -312,6 +348,8 @@ impl Simulation {
         if std::mem::replace(&mut self.relays.faults.is_replacing, true) {
             return;
         }
+        // Until the new relay is in the ring, two relays of one zone may become neighbors.
+        self.relays.is_zone_tolerant = false;
         let ids = (0..RelayId::COUNT).map(RelayId);
         let unused_ids = ids.filter(|id| !self.relays.faults.used_ids.contains(id));
         let new_id = unused_ids.choose(&mut self.rng).expect("runs are short");
@@ -319,8 +357,7 @@ impl Simulation {
         self.add_relay(new_id, self.relays.hosts[&id].zone.clone());
         self.relays.faults.removed_ids.insert(id);
         if is_forced {
-            self.relays.faults.has_destroyed_disk = true;
-            self.record_undecidable_epochs();
+            self.relays.faults.destroyed_disk_count += 1;
             self.relays.hosts.remove(&id);
         }
         let check_removal = move |report_success: Box<dyn FnOnce(bool)>| {
@@ -358,6 +395,8 @@ impl Simulation {
         for _ in 0..self.rng.random_range(1..4) {
             let path = self.relays.hosts[&id].disk.flip_random_bit(Path::new(""));
             tracing::warn!(%id, ?path, "flipped a bit");
+            let spool_path = path.clone().filter(|path| path.starts_with("spool"));
+            self.get_relay_host(id).damaged_paths.extend(spool_path);
             if let Some(path) = path.filter(|_| self.rng.random_ratio(1, 4)) {
                 (self.relays.hosts[&id].disk.fail_reads(&path)).expect("the file exists");
             }
@@ -399,9 +438,12 @@ impl Simulation {
         delay_ms: u64,
         step: impl FnOnce(&mut Self) + 'static,
     ) {
-        self.relays.faults.active_count += 1;
+        *self.relays.faults.active_counts.entry(id).or_default() += 1;
+        self.relays.faults.impaired_ids.insert(id);
         self.schedule_event(delay_ms, move |simulation| {
-            simulation.relays.faults.active_count -= 1;
+            let counts = &mut simulation.relays.faults.active_counts;
+            counts.entry(id).and_modify(|count| *count -= 1);
+            counts.retain(|_, count| *count > 0);
             if simulation.relays.hosts.contains_key(&id) {
                 step(simulation);
             }

@@ -1,7 +1,7 @@
 //! A relay's machine, and the driver of its spool.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use asterism_envelope::{Receipt, RetryQuery, Upload};
@@ -38,8 +38,12 @@ pub(crate) struct RelayHost {
     /// The epochs whose erased files came back with an old disk, which the cluster cannot foresee.
     /// They are forgotten once the relay has had the time to erase them again.
     pub restored_epochs: BTreeSet<Epoch>,
-    /// Whether a fault has replaced or damaged the disk.
+    /// Whether a fault has replaced or damaged the disk, and its copies may not be restored yet.
     pub has_lost_data: bool,
+    /// Whether `has_lost_data` was true earlier.
+    pub has_repaired_data: bool,
+    /// The spool files in which a fault has flipped a bit.
+    pub damaged_paths: BTreeSet<PathBuf>,
     /// The first disk ID with which it was synchronized.
     pub disk_id: Option<u64>,
 }
@@ -85,6 +89,8 @@ impl Simulation {
             job_duration_ms: Host::JOB_DURATION_MS,
             restored_epochs: BTreeSet::new(),
             has_lost_data: false,
+            has_repaired_data: false,
+            damaged_paths: BTreeSet::new(),
             disk_id: None,
         };
         self.relays.hosts.insert(id, host);

@@ -56,7 +56,7 @@ pub(crate) struct Relays {
     pub faults: RelayFaults,
     /// Whether the last status had no `relay_zone_dependency`.
     is_zone_tolerant: bool,
-    /// The sampled times at which overlapping faults were active, or their victims were recovering.
+    /// The sampled times at which the faults exceeded those under which a delivery must be on time.
     overlap_times_ms: Vec<u64>,
     /// The last sampled time at which any relay was faulty or unhealthy.
     unhealthy_ms: u64,
