@@ -23,6 +23,8 @@ const MIN_CONDITION_DURATION: Duration = Duration::from_secs(3);
 const MAX_TEXT_LENGTH: usize = 400;
 const FOREIGN_CLUSTER_CAUSE: &str = "the collector is of another cluster than the relay's data \
     directory; apply the right gateways.json, or delete that directory if its cluster or its epochs have ended";
+const UNVERIFIED_FAULT: &str = "too few collectors or randomness replicas have answered since its start, so its \
+    disk may be an old copy, and it drains no epoch";
 
 /// Since when each reported condition has held.
 #[derive(Default)]
@@ -106,6 +108,11 @@ impl Mixing {
 
     fn build_sync(&self, status: &SpoolStatus, times: &mut ConditionTimes) -> RelaySync {
         let fault = self.check_certificate().and(self.check_health()).err();
+        // Clients can upload, so `/healthz` ignores this. But a close may wait for it.
+        let fault = fault.or_else(|| {
+            (!status.is_verified)
+                .then(|| (self.environment.witnesses.health).append_failure(UNVERIFIED_FAULT))
+        });
         let is_behind = status.overdue_envelope_count > 0 || !status.can_deliver;
         let usage_percent = (100 * status.size_bytes).checked_div(status.capacity_bytes);
         let upstream = &self.environment.gateways.upstream;

@@ -6,6 +6,7 @@ use asterism_protocol::Epoch;
 
 use super::lease::Ownership;
 use super::peers::Peers;
+use super::versions::Versions;
 use crate::data::record::{EpochRecord, FileDetails, Progress};
 use crate::data::{FileId, FilePrefix, FileRange};
 use crate::message::FileStatus;
@@ -15,7 +16,8 @@ use crate::window::Window;
 const MAX_TOMBSTONE_COUNT: usize = 1 << 16;
 /// Bounds the time for which a copy may be on its way to a peer.
 const TOMBSTONE_MARGIN_MS: i64 = 60_000;
-/// By this time after a transfer, its receiver has published a later disk version, which shows a rollback.
+/// A copy stays for at least this long after its replacement's transfer, so that the peers know a later
+/// version of the receiver's disk too.
 pub(crate) const DISCARD_DELAY_MS: i64 = 3000;
 /// More than any file has. The mixer reads a damaged file up to its end.
 pub(super) const UNKNOWN_ENVELOPE_COUNT: u32 = 1 << 20;
@@ -27,9 +29,9 @@ pub(crate) struct Files {
     tombstones: BTreeMap<FileId, Tombstone>,
     /// The union of the `inputs` of the segments on the disk.
     replaced: BTreeSet<FileId>,
-    /// Since when each former input has been released. Another holder of it keeps its copy for
-    /// [`DISCARD_DELAY_MS`], because a rollback of the segment's holder would not show yet.
-    recent_inputs: BTreeMap<FileId, i64>,
+    /// For each former input, its segment and since when it has been released. Another holder of the input
+    /// keeps its copy until a rollback of the segment's holders would show.
+    recent_inputs: BTreeMap<FileId, (FileId, i64)>,
     size_bytes: u64,
     pub damaged_file_total: u64,
 }
@@ -398,7 +400,7 @@ impl Files {
             let stored_ms = file.stored_ms;
             for input in self.take_inputs(id) {
                 self.record_release(input.to_prefix(), stored_ms, now_ms);
-                (self.recent_inputs).extend((!is_delivered).then_some((input.id, now_ms)));
+                (self.recent_inputs).extend((!is_delivered).then_some((input.id, (id, now_ms))));
             }
         }
     }
@@ -498,10 +500,25 @@ impl Files {
         (extent.journal_bytes.is_none_or(|own| own == size_bytes)).then_some(extent.envelope_count)
     }
 
+    /// Lets the other holders of an input erase it, once the witnesses cover two copies of its segment.
+    pub fn expire_inputs(&mut self, peers: &Peers, versions: &Versions, now_ms: i64) {
+        self.recent_inputs.retain(|_, &mut (id, released_ms)| {
+            let segment = self.entries.get(&id);
+            let is_witnessed = segment.is_none_or(|file| {
+                let mut indexes = file.views.iter().map(|view| view.peer_index);
+                let has_witnessed_copy = indexes.any(|index| {
+                    file.is_held_by(index) == Some(true) && peers[index].witnessed_ms > released_ms
+                });
+                file.count_pending() == 0
+                    || (has_witnessed_copy && versions.covers_time(released_ms))
+            });
+            now_ms - released_ms < DISCARD_DELAY_MS || !is_witnessed
+        });
+    }
+
     /// Keeps the tombstones of the files that existed when some peer last answered, or last sent a
     /// request. A peer that returns may answer before it asks about its own files.
-    pub fn expire_tombstones(&mut self, peers: &Peers, now_ms: i64) {
-        (self.recent_inputs).retain(|_, released_ms| now_ms - *released_ms < DISCARD_DELAY_MS);
+    pub fn expire_tombstones(&mut self, peers: &Peers) {
         self.tombstones.retain(|_, tombstone| {
             let period_ms = tombstone.stored_ms - TOMBSTONE_MARGIN_MS
                 ..tombstone.removed_ms + TOMBSTONE_MARGIN_MS;

@@ -213,9 +213,14 @@ impl SpoolState {
         // A joining relay does not know yet which peers share its files.
         if self.context.record.get_role() != RelayRole::Joining {
             self.update_ownership();
-            self.context
-                .files
-                .expire_tombstones(&self.context.peers, now_ms);
+            let Context {
+                files,
+                peers,
+                versions,
+                ..
+            } = &mut self.context;
+            files.expire_tombstones(peers);
+            files.expire_inputs(peers, versions, now_ms);
         }
         self.update_summary();
 

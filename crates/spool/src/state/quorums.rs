@@ -51,7 +51,10 @@ pub(super) fn iterate_groups<'a>(
 pub(super) fn is_listed(directive: &WitnessDirective, id: &WitnessId) -> bool {
     match id {
         WitnessId::Node(node_id) => directive.node_ids.contains(node_id),
-        WitnessId::Replica(url) => directive.replica_urls.contains(url),
+        // A collector need not have `randomness_urls`.
+        WitnessId::Replica(url) => {
+            directive.replica_urls.is_empty() || directive.replica_urls.contains(url)
+        }
     }
 }
 

@@ -34,6 +34,8 @@ pub struct SpoolStatus {
     pub can_deliver: bool,
     /// Whether envelopes wait because fewer than `min_source_count` sources have uploaded.
     pub is_below_min_sources: bool,
+    /// Whether its witnesses or its neighbors have shown that its start hides no loss.
+    pub is_verified: bool,
     /// Whether every write of the last seconds was slow.
     pub is_disk_slow: bool,
     /// Envelopes in confirmed uploads.
@@ -190,6 +192,7 @@ impl SpoolState {
             reachable_peer_count: reachable_peers.count() as u64,
             can_deliver: context.peers[OWN_INDEX].status.can_deliver,
             is_below_min_sources: self.summary.is_below_min_sources,
+            is_verified: context.witnesses.is_verified,
             is_disk_slow: context.disk.is_persistently_slow(),
             stored_envelope_total: self.replication.get_stored_envelope_total(),
             delivered_envelope_total: self.sender.delivered_envelope_total(),

@@ -33,8 +33,10 @@ pub(crate) struct Witnesses {
     /// The version that the start has loaded.
     loaded_version: u64,
     start_ms: i64,
-    /// From the latest directive.
+    /// The latest directive, with the replicas and the CAs of all nodes. Their configurations can differ.
     directive: Option<WitnessDirective>,
+    /// The last directive of each node.
+    node_directives: BTreeMap<u16, WitnessDirective>,
     /// The collectors that have sent this process a directive, and the replicas.
     contacts: BTreeMap<WitnessId, Contact>,
     calls: BTreeMap<u64, Call>,
@@ -87,14 +89,33 @@ pub(super) fn handle_directive(
     let witnesses = &mut context.witnesses;
     let sender = WitnessId::Node(directive.node_id);
     witnesses.contacts.entry(sender).or_default();
-    if !is_latest || witnesses.directive.as_ref() == Some(&directive) {
-        return;
-    }
+    let node_ids = match &witnesses.directive {
+        _ if is_latest => directive.node_ids.clone(),
+        Some(latest) => latest.node_ids.clone(),
+        None => return,
+    };
+    witnesses
+        .node_directives
+        .insert(directive.node_id, directive);
+    (witnesses.node_directives).retain(|id, _| node_ids.contains(id));
+    let directives = witnesses.node_directives.values();
+    let urls = directives.clone().flat_map(|each| &each.replica_urls);
+    let certificates = directives.filter_map(|each| each.replica_ca_certificate.as_deref());
+    let certificates = String::from_iter(BTreeSet::from_iter(certificates));
+    let directive = WitnessDirective {
+        node_id: 0,
+        node_ids,
+        replica_urls: BTreeSet::from_iter(urls).into_iter().cloned().collect(),
+        replica_ca_certificate: Some(certificates).filter(|text| !text.is_empty()),
+    };
     (witnesses.contacts).retain(|id, _| is_listed(&directive, id));
     for url in directive.replica_urls.iter().take(2 * MAX_GROUP_SIZE) {
         (witnesses.contacts.entry(WitnessId::Replica(url.clone()))).or_default();
     }
-    (context.record.witnesses.replica_ca_certificate).clone_from(&directive.replica_ca_certificate);
+    if !directive.replica_urls.is_empty() {
+        (context.record.witnesses.replica_ca_certificate)
+            .clone_from(&directive.replica_ca_certificate);
+    }
     witnesses.directive = Some(directive);
 }
 

@@ -17,3 +17,4 @@ mod read_errors;
 mod retries;
 mod stalls;
 mod takeover;
+mod witnesses;
