@@ -13,4 +13,8 @@ An ID that the cluster draws by itself would cover those too. But a restore from
 
 **Tests.** `node_refuses_the_data_directory_of_another_cluster`.
 
-**Cost.** Two clusters that earlier releases created both lack an ID, so they still accept each other's disks.
+**Clusters of earlier releases** have no `cluster.id`, so they still accepted each other's disks. Their metadata has gained two random IDs since, one for the report log and one for the relays.
+Each ping now has those of its disk, and a node ignores a peer if they have an ID of the same kind and none is equal. One equal ID suffices, so a second draw after a restore separates no nodes that have a log.
+A disk without any ID shows its last randomness key instead, which an upgraded cluster must know. `status` lists `disk_foreign`. The test is `disk_of_another_cluster_is_named_and_replaces_no_intact_one`.
+
+**Cost.** A cluster from release 0.3 has no ID until its upgrade is complete. Without a log, a majority that returns from copies from before the upgrade draws a second ID, and the other nodes must then be erased.

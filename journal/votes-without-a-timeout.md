@@ -48,10 +48,16 @@ The existing tests found three mistakes of the first version:
 An independent, model-run test restored copies of release 0.3.1 while one member was down. The cluster version stayed at 4, at which the leader never read the log. So it served 0 for 100, and acknowledged reports under a second key.
 A leader with `[report_log]` now reads the log at any version. If that has a snapshot of this cluster, nothing is served until every member has upgraded again, or until `recover`.
 
+## Orderly stops
+
+The first version marked the week of every upgrade on one machine, because `report-log set` needs a restart, and all nodes restart together there.
+A node with an unlogged epoch now writes `stop-record` after its last message. A disk with that record has its whole last run, so it can lack only a later one. With `[report_log]`, that run's leader has written a snapshot, whose merge marks the epoch.
+Without any log nothing shows a later run, so the record does not count.
+
 ## Cost
 
 - After a restart of a majority, nothing is served while the store is down. Before, closed epochs were served after 3 s, and open ones after 8 minutes.
-- Without a log, such a restart marks the open epochs, even if the disks are intact. No proof exists: the disks equal copies from the moment of the stop. That concerns the epoch of an upgrade from 0.3.1, and each restart of a single node in it.
+- Without a log, such a restart marks the open epochs, even if the disks are intact. No proof exists: the disks equal copies from the moment of the stop. That concerns crashes in the epoch of an upgrade from 0.3.1, and each such restart of a cluster that never gets a log.
 - Without a log, a majority that restarts beside a dead node waits for the operator.
 - The first start on the files of release 0.3 is exempt, unless they were copied. Otherwise each upgrade of a single node would mark its week. A disk snapshot from before the upgrade can therefore still hide a loss, if the cluster never had a log.
 

@@ -25,7 +25,7 @@ use crate::log::{
 use crate::message::RollbackRisk;
 use crate::metadata::{Metadata, ResultId};
 use crate::metadata_copy::MetadataCopy;
-use crate::node_state::{NodeState, ReplicaRecord, update_origin};
+use crate::node_state::{NodeState, ReplicaRecord, has_stop_record, update_origin};
 use crate::stored::WithPath;
 use crate::tuning::{READ_RETRY_COUNT, READ_RETRY_DELAY_MS, Tuning};
 
@@ -124,6 +124,8 @@ pub(crate) struct StoredNode {
     /// Random for each start.
     pub boot_id: u64,
     pub state: NodeState,
+    /// True if the last run on these files has ended in order.
+    pub has_stop_record: bool,
     pub metadata_copy: MetadataCopy,
     /// The epochs that have a directory.
     pub epochs: BTreeSet<Epoch>,
@@ -173,9 +175,12 @@ impl StoredNode {
         };
         inventory.isolate_strays(disk)?;
         let reserve_file = disk.open_file(Path::new(layout::RESERVE_FILE));
+        let boot_id = context.rng.random();
+        let state = read_state(disk, context, &is_damage)?;
         let mut stored = Self {
-            boot_id: context.rng.random(),
-            state: read_state(disk, context, &is_damage)?,
+            boot_id,
+            has_stop_record: has_stop_record(disk, &state),
+            state,
             metadata_copy: MetadataCopy::read_files(disk, &is_damage)?,
             epochs: list_epochs(disk)?,
             results: list_results(disk, &inventory.files)?,
@@ -286,7 +291,7 @@ impl StoredNode {
         }
         // The replicas may acknowledge recovered records that no sync marker covers.
         let positions = self.logs.iter().map(|(&id, log)| (id, log.end_position()));
-        state.record_own_positions(positions.collect());
+        state.record_own_positions(self.boot_id, positions.collect());
         Ok(())
     }
 

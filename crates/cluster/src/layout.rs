@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! node-state                                 identity, replica list and tombstone
+//! stop-record                                the last start that has ended in order
 //! anchor                                     empty; its inode tells the directory from a copy
 //! reserve                                    released when the disk is full
 //! spare-inodes/INDEX                         empty; removed when the volume has no free inodes
@@ -32,6 +33,7 @@ use crate::metadata::ResultId;
 
 pub(crate) const NODE_STATE_FILE: &str = "node-state";
 pub(crate) const ANCHOR_FILE: &str = "anchor";
+pub(crate) const STOP_RECORD_FILE: &str = "stop-record";
 pub(crate) const RESERVE_FILE: &str = "reserve";
 pub(crate) const SPARE_INODES_DIRECTORY: &str = "spare-inodes";
 pub(crate) const RELAY_VERSIONS_FILE: &str = "relay-versions";
@@ -59,6 +61,7 @@ pub(crate) fn get_entry_type(path: &Path) -> Option<EntryType> {
     };
     let names = path.iter().map(|name| name.to_str());
     match &names.collect::<Option<Vec<_>>>()?[..] {
+        [STOP_RECORD_FILE | "stop-record.tmp"] => Some(File),
         [NODE_STATE_FILE | "node-state.tmp" | ANCHOR_FILE | RESERVE_FILE] => Some(File),
         [RELAY_VERSIONS_FILE | "relay-versions.tmp"] => Some(File),
         ["metadata" | EPOCHS_DIRECTORY | RESULTS_DIRECTORY | DOWNLOADS_DIRECTORY] => {

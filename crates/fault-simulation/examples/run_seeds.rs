@@ -29,6 +29,12 @@ struct Arguments {
     /// Adds a shorter and a longer schedule.
     #[arg(long)]
     schedules: bool,
+    /// Starts with the loss or the rollback of most or all disks.
+    #[arg(long)]
+    cluster_faults: bool,
+    /// Runs a cluster without a report log.
+    #[arg(long, conflicts_with_all = ["relays", "relay_zones", "store_outages", "cluster_faults"])]
+    without_log: bool,
 }
 
 fn main() -> ExitCode {
@@ -39,13 +45,20 @@ fn main() -> ExitCode {
         relay_zones,
         store_outages,
         schedules,
+        cluster_faults,
+        without_log,
     } = Arguments::parse();
     let draw_scenario = match relays {
         true => Scenario::from_seed_with_relays,
         false if relay_zones => Scenario::from_seed_with_relay_zones,
         false => Scenario::from_seed,
     };
+    let draw_scenario = |seed| match cluster_faults {
+        true => draw_scenario(seed).with_cluster_fault(),
+        false => draw_scenario(seed),
+    };
     let create_scenario = |seed| Scenario {
+        has_report_log: !without_log,
         has_store_outages: store_outages,
         ..match schedules {
             true => draw_scenario(seed).with_named_schedules(),

@@ -18,13 +18,14 @@ mod simulation;
 mod verification;
 mod workload;
 
-pub use scenario::{DataLoss, Profile, RelayScenario, Scenario};
+pub use scenario::{ClusterFault, DataLoss, Profile, RelayScenario, Scenario};
 pub use simulation::Summary;
 
 /// Runs `scenario` to its end and checks every promise.
 pub fn run_scenario(scenario: &Scenario) -> Summary {
     let mut simulation = start_simulation(scenario.clone());
     simulation.model.is_log_complete = scenario.has_report_log;
+    simulation.faults.restarts.is_checked = !scenario.has_report_log && scenario.relays.is_none();
     if scenario.relays.is_some() {
         simulation.start_relays();
         simulation.start_browsers();
@@ -32,6 +33,8 @@ pub fn run_scenario(scenario: &Scenario) -> Summary {
     }
     if scenario.get_data_loss() == Some(DataLoss::NodeMajority) {
         simulation.run_with_recovery();
+    } else if let Some(fault) = scenario.cluster_fault {
+        simulation.run_with_cluster_fault(fault);
     } else {
         simulation.start_faults();
         simulation.start_randomness_faults();

@@ -45,6 +45,8 @@ pub struct Scenario {
     pub has_report_log: bool,
     /// Adds outages of the report log's store to the random faults of the nodes.
     pub has_store_outages: bool,
+    /// Replaces the first half of the nodes' random faults.
+    pub cluster_fault: Option<ClusterFault>,
     /// Opens the keys in the report log.
     pub recovery_key: asterism_cluster_api::RecoveryKey,
 }
@@ -84,7 +86,32 @@ pub enum DataLoss {
     NodeMajority,
 }
 
+/// A fault of most or all disks, often during an outage of the store. The report log has every
+/// acknowledged report, so nothing may be lost or marked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ClusterFault {
+    /// Most storage nodes lose their disks.
+    LostMajority,
+    /// Every node loses its disk.
+    LostNodes,
+    /// Every node returns from a copy of the same moment.
+    OldCopies,
+    /// Each node returns from a copy of its own moment, with an empty disk, or with its intact one.
+    MixedDisks,
+}
+
 impl Scenario {
+    /// Adds the fault that the seed selects, unless the scenario loses a majority already.
+    pub fn with_cluster_fault(mut self) -> Self {
+        use ClusterFault::{LostMajority, LostNodes, MixedDisks, OldCopies};
+        let faults = [LostMajority, LostNodes, OldCopies, MixedDisks];
+        if self.get_data_loss() != Some(DataLoss::NodeMajority) {
+            self.profile = Profile::Overlapping;
+            self.cluster_fault = Some(faults[(self.seed / 10 + self.seed) as usize % faults.len()]);
+        }
+        self
+    }
+
     /// Returns the default schedule and the named ones.
     pub fn schedules(&self) -> Schedules<'_> {
         Schedules::new(self.schedule, &self.named_schedules)
@@ -126,6 +153,7 @@ impl Scenario {
             relays: None,
             has_report_log: true,
             has_store_outages: false,
+            cluster_fault: None,
             recovery_key: crate::faults::recovery::RECOVERY_KEY,
         }
     }

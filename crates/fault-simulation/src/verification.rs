@@ -37,6 +37,7 @@ impl Simulation {
     pub fn check_view(&mut self, view: &ClusterView) {
         self.check_public_keys(view);
         self.check_epoch_keys(view);
+        self.check_unlogged_marks(view);
         for (&epoch, record) in &view.epochs {
             if record.is_incomplete {
                 self.record_double_losses();
@@ -198,10 +199,12 @@ impl Simulation {
     fn verify_health(&mut self) {
         let has_loss = self.summary.incomplete_epoch_count > 0;
         let may_have_forked = self.faults.may_have_forked;
+        let has_unverified_disks = self.faults.restarts.has_occurred();
         let is_expected = |cause: &Cause| {
             cause.severity == Severity::Info
                 || cause.has_code(CauseCode::RemovedNodeNotErased)
                 || cause.has_code(CauseCode::ZoneDependency)
+                || has_unverified_disks && cause.has_code(CauseCode::OldDiskVoted)
                 || may_have_forked
                     && cause.has_code(CauseCode::OldDiskVoted)
                     && cause.epochs.is_empty()

@@ -75,6 +75,21 @@ fn promises_hold_during_outages_of_the_store() {
 }
 
 #[test]
+fn promises_hold_although_most_or_all_disks_are_lost_or_old() {
+    let summaries = run_seeds(8, |seed| Scenario::from_seed(seed).with_cluster_fault());
+    assert!(summaries.iter().all(|summary| summary.row_count > 0));
+}
+
+#[test]
+fn promises_hold_without_a_report_log() {
+    let summaries = run_seeds(4, |seed| Scenario {
+        has_report_log: false,
+        ..Scenario::from_seed(seed)
+    });
+    assert!(summaries.iter().all(|summary| summary.row_count > 0));
+}
+
+#[test]
 fn key_is_erased_after_a_metadata_replica_was_added_and_removed_on_a_full_disk() {
     assert!(run_scenario(&Scenario::from_seed(71077)).epoch_count > 8);
 }

@@ -133,6 +133,9 @@ define_codes! {
         "Start the named nodes with their disks, and repair the report log's store. If a node or \
          the store is lost for good, run `asterism recover`, which says what else it needs. It \
          marks only the epochs that the report log cannot prove complete.";
+    DiskForeign = "disk_foreign", Critical Condition,
+        "Stop the node that most others name, and start it with its own data directory or an empty \
+         one.";
     RemovedNodeNotErased = "removed_node_not_erased", Warning Incident,
         "Erase or destroy the node's disk. Then run `asterism acknowledge \
          removed_node_not_erased`.";

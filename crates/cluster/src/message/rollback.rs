@@ -30,6 +30,9 @@ pub(crate) struct RollbackPing {
     /// Only release 0.4.0-dev sets or reads it.
     #[serde(default, with = "asterism_storage::since_v5")]
     pub has_gap_quorum: bool,
+    /// Empty if the cluster has a `cluster.id`.
+    #[serde(default, with = "asterism_storage::since_v6")]
+    pub identity: crate::rollback::ClusterIdentity,
 }
 
 impl RollbackPing {

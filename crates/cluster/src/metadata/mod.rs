@@ -322,6 +322,12 @@ impl Metadata {
         copy
     }
 
+    /// Returns the random IDs by which the report log and the relays know this cluster.
+    pub fn list_cluster_ids(&self) -> [Option<u64>; 2] {
+        let log_id = self.facts.is_enabled.then_some(self.facts.cluster_id);
+        [log_id, self.relay_cluster_id]
+    }
+
     pub fn is_current_disk(&self, node: NodeId, disk_id: DiskId) -> bool {
         self.members.get(&node).and_then(|record| record.disk_id) == Some(disk_id)
     }

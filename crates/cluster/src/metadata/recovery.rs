@@ -212,6 +212,15 @@ impl Metadata {
         metadata.apply_changes(changes).expect(INVARIANT)
     }
 
+    /// Marks the epochs that have started by `unix_ms`. Release 0.4.0-dev acknowledged reports while
+    /// the store was down, and its last snapshot does not show whether that has followed.
+    pub fn mark_unlogged_outage(&mut self, unix_ms: u64) {
+        let last_epochs = self.settings.get_epochs_at(unix_ms);
+        for (&epoch, record) in &mut self.epochs {
+            record.has_lost_reports |= record.state != EpochState::Closed && epoch <= last_epochs;
+        }
+    }
+
     /// Returns whether the removal of lost nodes has left fewer copies than `node remove` permits.
     pub(super) fn lacks_storage_nodes(&self) -> bool {
         self.has_incident_code(CauseCode::RemovedNodeNotErased)

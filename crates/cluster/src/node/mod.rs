@@ -24,6 +24,7 @@ use crate::files::{Deleter, Downloader, ReadProber, ResultStore, Scrubber, Uploa
 use crate::ingest::IntakeRouter;
 use crate::metadata::Metadata;
 use crate::metadata_sync::MetadataSync;
+use crate::node_state::write_stop_record;
 use crate::peers::{EchoFilter, PeerTable};
 use crate::rebuild::Replayer;
 use crate::recovery::Scope;
@@ -153,6 +154,7 @@ impl Node {
                 positions,
                 stored.log_summaries,
                 &state,
+                stored.has_stop_record,
             ),
             clock: ConfirmedClock::new(state.clock),
             state: StateFile::new(state, stored.metadata_copy),
@@ -325,6 +327,16 @@ impl Node {
         self.intakes.is_empty()
             && !self.log_writer.has_intakes()
             && !self.replicas.values().any(Replica::is_leader)
+    }
+
+    /// Records on `disk` that the node has ended in order, which blocks. No action may follow.
+    pub fn record_stop(&self, disk: &dyn asterism_storage::Disk) {
+        let metadata = self.sync.metadata().or(self.state.metadata_copy.metadata());
+        if (self.rollback).needs_stop_record(&self.state.current, metadata.map(AsRef::as_ref))
+            && let Err(error) = write_stop_record(disk, self.rollback.boot_id())
+        {
+            tracing::warn!(%error, "cannot record the stop; it counts as a crash");
+        }
     }
 
     fn handle_tick(&mut self) {

@@ -1,6 +1,7 @@
 //! The node's own durable state.  [`crate::state_file`] saves it.
 
 mod origin;
+mod stop_record;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -10,6 +11,7 @@ use asterism_protocol::Epoch;
 use asterism_storage::{Disk, FormatVersion, Result, StorageError};
 pub(crate) use origin::update_origin;
 use serde::{Deserialize, Serialize};
+pub(crate) use stop_record::{has_stop_record, write_stop_record};
 
 use self::origin::Origin;
 use crate::ids::{DiskId, LogId, LogPositions, RaftGroupId, ReplicaId};
@@ -186,10 +188,10 @@ impl NodeState {
         }
     }
 
-    pub fn record_own_positions(&mut self, log_positions: LogPositions) {
+    pub fn record_own_positions(&mut self, boot_id: u64, log_positions: LogPositions) {
         let disk = PeerDisk {
             disk_id: self.disk_id,
-            boot_id: 0,
+            boot_id,
             log_positions,
             starts: PeerStarts::default(),
         };

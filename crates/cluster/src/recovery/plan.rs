@@ -534,7 +534,9 @@ impl Surveys {
         self.check_versions(base)?;
         let mut records = base.iterate_live_epochs();
         if scope.is_automatic
-            && !(logged.is_some() && records.all(|(_, record)| record.is_fully_logged()))
+            && !(logged.is_some()
+                && base.supports_v6()
+                && records.all(|(_, record)| record.is_fully_logged()))
         {
             return Err(RecoveryError::MetadataLost);
         }
@@ -549,6 +551,11 @@ impl Surveys {
             logged.map(|logged| logged.metadata.version),
             rng,
         );
+        // Only metadata from after the upgrade is known to have every gap of release 0.4.0-dev.
+        if logged.is_some() && !base.supports_v6() {
+            let clocks_ms = self.0.values().map(|node| node.unix_ms);
+            metadata.mark_unlogged_outage(clocks_ms.fold(base.time_ms, u64::max));
+        }
         if self.is_store_lost(base, scope)? {
             metadata.replace_store();
         }

@@ -29,6 +29,12 @@ impl RollbackDetector {
         ping: &Ping,
         is_forwarded: bool,
     ) -> RollbackCheck {
+        if !self.admit_identity(scope, sender, &ping.rollback.identity) {
+            return RollbackCheck {
+                boot_id,
+                is_rolled_back: true,
+            };
+        }
         if self.start_ms.is_none() {
             self.get_start_ms(scope, ping.unix_ms);
             scope.peers.request_pings();

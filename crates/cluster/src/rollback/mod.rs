@@ -16,6 +16,7 @@ mod check;
 mod comparison;
 mod deferred_marks;
 mod fork;
+mod identity;
 mod log_proof;
 mod logged_epochs;
 mod quarantine;
@@ -29,6 +30,7 @@ use asterism_protocol::Epoch;
 use asterism_storage::FormatVersion;
 use rand::RngExt;
 
+pub(crate) use self::identity::ClusterIdentity;
 use self::quarantine::{PeerRun, Quarantine};
 use crate::context::{Context, Signal};
 use crate::control::RandomnessObserver;
@@ -76,6 +78,8 @@ pub(crate) struct RollbackDetector {
     /// True if the files are those of `init`, or release 0.3 has left them in place. Each node of a new
     /// cluster, and the only node of an upgraded one, starts so without a witness.
     is_first_start: bool,
+    /// True if the disk has everything that its last run has acknowledged.
+    has_stop_record: bool,
     /// True if running peers have shown that the replica of the metadata has forgotten no commit, or
     /// `recover` has combined it with the report log.
     is_metadata_vouched: bool,
@@ -92,6 +96,8 @@ pub(crate) struct RollbackDetector {
     /// The starts of each peer that this node has admitted, the latest first.
     admitted_boot_ids: BTreeMap<NodeId, VecDeque<u64>>,
     has_resolved_fork: bool,
+    /// The peers whose last ping came from a disk of another cluster.
+    foreign_peers: BTreeSet<NodeId>,
     /// The groups in which a candidate has lacked a committed entry of this node's replica.
     forked_groups: BTreeSet<RaftGroupId>,
     /// When the mark of each unverified epoch may be requested again.
@@ -106,9 +112,11 @@ impl RollbackDetector {
         boot_positions: LogPositions,
         boot_logs: BTreeMap<RaftGroupId, LogSummary>,
         state: &NodeState,
+        has_stop_record: bool,
     ) -> Self {
         Self {
             boot_id,
+            has_stop_record,
             boot_positions,
             boot_logs,
             boot_tombstone: state.tombstone.clone(),
@@ -146,7 +154,8 @@ impl RollbackDetector {
         self.is_verified = self.is_verified
             || self.tick_count > CHECK_TIMEOUT_TICKS
             || scope.peers.have_all_verified(self.boot_id);
-        (scope.state.current).record_own_positions(scope.replicas.get_log_positions());
+        (scope.state.current)
+            .record_own_positions(self.boot_id, scope.replicas.get_log_positions());
         self.tick_quarantine(scope);
         self.is_metadata_vouched |= self.is_recovered(scope, RaftGroupId::Metadata);
         self.tick_deferred_marks(scope);
@@ -200,7 +209,9 @@ impl RollbackDetector {
                     logged_epochs::select_marked_epochs(state, sync.metadata()?, node, epochs);
                 Some(fork::create_fork_cause(node, &epochs))
             });
-        forks.chain(self.describe_witness_wait(state))
+        let members = Vec::from_iter(state.addresses.keys().copied());
+        (forks.chain(self.describe_witness_wait(state)))
+            .chain(self.describe_foreign_peers(&members))
     }
 
     pub fn create_rollback_ping(
@@ -223,6 +234,11 @@ impl RollbackDetector {
             unwitnessed_starts: scope.list_unwitnessed_starts(receiver),
             start_ms: self.start_ms,
             has_gap_quorum: false,
+            identity: (scope
+                .get_known_metadata()
+                .filter(|_| scope.context.config.id.is_none()))
+            .map(ClusterIdentity::from_metadata)
+            .unwrap_or_default(),
         }
     }
 

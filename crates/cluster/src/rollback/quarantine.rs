@@ -302,11 +302,15 @@ impl RollbackDetector {
                 return Participation::Waiting(BTreeSet::new());
             }
         }
+        let have_partners_replicas = partners.iter().all(|node| {
+            let first = self.quarantine.evidence.get(node);
+            first.and_then(|first| first.log_tails.get(&group)) > Some(&LogTail::default())
+        });
         // A group without a majority gets no message, and `recover` chooses its marks.
         let has_sender = self.raft_senders.iter().any(|&(other, _)| other == group);
         if is_unverifiable
             && !self.quarantine.is_later_group(group, self.boot_version)
-            && self.needs_unlogged_marks(scope, group, &partners)
+            && self.needs_unlogged_marks(scope, group, &partners, have_partners_replicas)
             && !((has_sender || members.is_sole_voter)
                 && self.poll_unlogged_marks(scope, group, members.is_sole_voter))
         {

@@ -3,6 +3,9 @@
 //! If voters restart together, each may have returned from an old copy, and only the report log can
 //! tell that from a power loss. The same holds for a voter whose witness has lost its disk. So an
 //! epoch without a log is marked before the replica takes part, and thus before any read.
+//!
+//! A disk whose last run has ended in order can lack only a whole later run. If the cluster has a log
+//! for its other epochs, a later run has left a snapshot there, whose merge marks the epoch.
 
 use std::collections::BTreeSet;
 
@@ -12,6 +15,9 @@ use asterism_protocol::Epoch;
 use super::deferred_marks::select_suspect;
 use super::{RollbackDetector, RollbackScope};
 use crate::ids::RaftGroupId;
+use crate::message::RollbackRisk;
+use crate::metadata::Metadata;
+use crate::node_state::NodeState;
 
 /// How long the marks wait for the time of the randomness service, which no node has at its start.
 /// Without it, an epoch counts as started.
@@ -27,6 +33,7 @@ impl RollbackDetector {
         scope: &RollbackScope,
         group: RaftGroupId,
         partners: &BTreeSet<NodeId>,
+        have_partners_replicas: bool,
     ) -> bool {
         let (Some(replica), metadata) = (scope.replicas.get(&group), scope.get_known_metadata())
         else {
@@ -47,6 +54,18 @@ impl RollbackDetector {
             && !self.is_recovered(scope, group)
             && !replica.is_intake_closed()
             && (has_lost_witness || !self.is_first_start)
+            && !(self.has_stop_record && scope.context.has_report_log && have_partners_replicas)
+    }
+
+    /// Returns whether this run must record its orderly end. One that has yet to verify its disk
+    /// cannot vouch for it.
+    pub fn needs_stop_record(&self, state: &NodeState, metadata: Option<&Metadata>) -> bool {
+        let has_unlogged_epoch = |metadata: &Metadata| {
+            let mut records = metadata.iterate_live_epochs();
+            !metadata.facts.is_enabled || records.any(|(_, record)| !record.is_logged())
+        };
+        (state.rollback.risk == RollbackRisk::None || self.has_stop_record || self.is_first_start)
+            && metadata.is_some_and(has_unlogged_epoch)
     }
 
     /// Requests the marks for `group`. Returns true once they precede any read.

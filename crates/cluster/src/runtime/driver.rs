@@ -116,6 +116,7 @@ impl Driver {
                 self.node.handle_event(Event::Shutdown, now);
                 let deadline = *drain_deadline.get_or_insert(Instant::now() + DRAIN_TIMEOUT);
                 if self.node.is_drained() || Instant::now() >= deadline {
+                    self.node.record_stop(&*self.disk);
                     return Ok(());
                 }
             }

@@ -5,7 +5,6 @@ use asterism_protocol::Epoch;
 
 use super::forks::start_fork;
 use super::rollbacks::{create_outage_scenario, start_without_log, start_without_readers};
-use crate::Scenario;
 use crate::faults::RestoreMethod::FileCopy;
 
 const WITNESS: NodeId = NodeId(1);
@@ -41,24 +40,6 @@ fn known_issue_disk_that_lacks_only_the_last_objects_votes() {
     let mut simulation = start_fork(3, 20_000, 2000);
     simulation.faults.damaged_nodes.retain(|&id| id != WITNESS);
     simulation.run_for(30_000);
-    simulation.check_repair_count(WITNESS);
-}
-
-/// The simulated clusters have no `cluster.id`, like those that releases before 0.4 have created.
-#[test]
-#[should_panic(expected = "node 1 discarded intact data")]
-fn known_issue_disk_of_another_cluster_without_an_id_replaces_intact_ones() {
-    let [mut simulation, mut other_cluster] = [0, 1].map(|seed| {
-        start_without_readers(Scenario {
-            seed,
-            ..create_outage_scenario(600)
-        })
-    });
-    simulation.run_for(5000);
-    other_cluster.run_for(20_000);
-    let foreign_disk = other_cluster.copy_disk(LAGGING_NODE, FileCopy);
-    simulation.replace_disk(LAGGING_NODE, foreign_disk, 100);
-    simulation.run_for(20_000);
     simulation.check_repair_count(WITNESS);
 }
 

@@ -8,6 +8,7 @@ mod disk_space;
 mod elasticity;
 mod failing_files;
 mod forced_closes;
+mod foreign_disks;
 mod forks;
 mod health;
 mod idle_epochs;

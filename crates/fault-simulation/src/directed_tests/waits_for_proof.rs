@@ -209,6 +209,49 @@ fn old_copies_of_all_nodes_without_a_log_are_marked_before_the_first_read() {
     });
 }
 
+fn stop_nodes_in_order(simulation: &mut Simulation) {
+    for id in Vec::from_iter(simulation.hosts.keys().copied()) {
+        let host = &simulation.hosts[&id];
+        host.process.as_ref().unwrap().node.record_stop(&host.disk);
+        simulation.inject_crash(id, 100);
+    }
+}
+
+/// The first restart adds the log, which does not cover the open epoch. The copies are from an
+/// orderly stop, from a running node, or absent.
+#[test]
+fn orderly_restart_beside_a_log_marks_an_epoch_without_one_only_after_a_rollback() {
+    let cases = [1, 3].map(|count| [None, Some(false), Some(true)].map(|own| (count, own)));
+    (cases.concat().into_par_iter()).for_each(|(storage_node_count, is_copy_running)| {
+        let mut simulation = start_without_log(Scenario {
+            storage_node_count,
+            ..create_outage_scenario(600)
+        });
+        simulation.run_for(5000);
+        simulation.scenario.has_report_log = true;
+        let mut old_disks = Vec::new();
+        for is_running in [false, true] {
+            if !is_running {
+                stop_nodes_in_order(&mut simulation);
+            }
+            if is_copy_running == Some(is_running) {
+                let copy_disk = |&id| (id, simulation.copy_disk(id, MountedSnapshot));
+                old_disks.extend(simulation.hosts.keys().map(copy_disk));
+            }
+            wait_for_acknowledgement(&mut simulation, RESTART_TIMEOUT_MS);
+            simulation.run_for(3000);
+        }
+        assert!(!simulation.is_incomplete(EPOCH));
+        stop_nodes_in_order(&mut simulation);
+        for (id, disk) in old_disks {
+            simulation.replace_disk(id, disk, 100);
+        }
+        simulation.workload.revealed_keys.clear();
+        let (_, is_marked) = wait_for_first_read(&mut simulation, WITNESS);
+        assert_eq!(is_marked, is_copy_running.is_some(), "{is_copy_running:?}");
+    });
+}
+
 #[test]
 fn restarts_of_one_node_at_a_time_mark_no_epoch_without_a_log() {
     let mut simulation = start_without_log(create_outage_scenario(60));

@@ -83,7 +83,7 @@ impl Simulation {
         // that lacks only the report log's last objects, it votes, and the current nodes rebuild.
         if age_ms < 1000 {
             disk.remount();
-            self.permit_fork_without_logged_position(current.clone(), age_ms);
+            self.permit_fork_without_logged_position(id, current.clone(), age_ms);
         }
         self.schedule_step(id, age_ms, move |simulation| {
             current

@@ -1,10 +1,12 @@
 //! The schedule that draws faults at random.
 
+mod cluster;
 mod disk;
 mod network;
 mod process;
 pub(crate) mod recovery;
 mod replacement;
+mod restarts;
 mod restore;
 mod stop_check;
 mod store;
@@ -66,6 +68,7 @@ pub(crate) struct Faults {
     pub damaged_nodes: Vec<NodeId>,
     /// True once an old disk may have voted, which is an incident even if nothing is lost.
     pub may_have_forked: bool,
+    pub restarts: restarts::JointRestarts,
     is_replacing: bool,
     active_count: usize,
     pub has_stopped: bool,
@@ -78,6 +81,7 @@ impl Faults {
             has_hidden_damage: false,
             damaged_nodes: Vec::new(),
             may_have_forked: false,
+            restarts: Default::default(),
             is_replacing: false,
             active_count: 0,
             has_stopped: false,

@@ -1,10 +1,11 @@
 //! Data directories that are copied, and put back later or at once.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::path::Path;
 
 use asterism_cluster_api::NodeId;
 use asterism_report_log::{ObjectHeader, ObjectId, decode_header};
-use asterism_storage::MemoryDisk;
+use asterism_storage::{Disk, MemoryDisk};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 
@@ -85,32 +86,55 @@ impl Simulation {
         };
         let mut witnesses = Vec::from_iter(self.hosts.keys().copied());
         witnesses.retain(|other| !restore.lagging_nodes.contains(other));
-        self.permit_fork_without_logged_position(witnesses, restore.age_ms);
+        self.permit_fork_without_logged_position(id, witnesses, restore.age_ms);
         self.inject_restore(restore);
     }
 
-    /// A copy that is taken now and restored after `age_ms` votes if the report log has no position
-    /// that it lacks. Only then may `witnesses` discard their replicas, as they do in
+    /// A copy of node `id` that is taken now and restored after `age_ms` votes if the report log has no
+    /// position that it lacks. Only then may `witnesses` discard their replicas, as they do in
     /// `known_issue_disk_that_lacks_only_the_last_objects_votes`.
     pub(super) fn permit_fork_without_logged_position(
         &mut self,
+        id: NodeId,
         witnesses: Vec<NodeId>,
         age_ms: u64,
     ) {
         let earlier_ids =
             BTreeSet::from_iter(self.iterate_report_headers().map(|header| header.id));
+        let paths = self.hosts[&id].disk.list_files(Path::new("epochs"));
+        let paths = paths.expect("listing never fails");
         self.schedule_event(age_ms, move |simulation| {
-            let has_later_position = simulation.iterate_report_headers().any(|header| {
+            let headers = simulation.iterate_report_headers();
+            let headers = BTreeMap::from_iter(headers.map(|header| (header.id, header)));
+            let has_replica = |epoch, shard| {
+                let (directory, name) = (format!("epochs/{epoch}"), format!("/shard-{shard}-"));
+                let mut paths = paths.iter().filter(|path| path.starts_with(&directory));
+                simulation.scenario.replication_factor.is_none()
+                    || paths.any(|path| path.to_string_lossy().contains(&name))
+            };
+            let has_later_position = headers.values().any(|header| {
                 let ids = (0..header.id.sequence).rev().map(|sequence| ObjectId {
                     sequence,
                     ..header.id
                 });
-                let uncommitted = &header.summary.uncommitted;
-                ids.take_while(|id| !earlier_ids.contains(id))
-                    .any(|id| !uncommitted.iter().any(|range| range.contains(&id.sequence)))
+                let later_ids = ids.take_while(|id| !earlier_ids.contains(id));
+                let is_committed = |header: &ObjectHeader, sequence| {
+                    !(header.summary.uncommitted.iter()).any(|range| range.contains(&sequence))
+                };
+                // A position is later than the copy if it has advanced together with later objects only.
+                let previous = later_ids.clone().next().and_then(|id| headers.get(&id));
+                previous.is_some_and(|previous| {
+                    let mut new_commits = (0..header.id.sequence)
+                        .filter(|&own| is_committed(header, own) && !is_committed(previous, own));
+                    let earlier_positions = Vec::from_iter(previous.summary.iterate_positions());
+                    new_commits.all(|own| later_ids.clone().any(|id| id.sequence == own))
+                        && header.summary.iterate_positions().any(|entry| {
+                            !earlier_positions.contains(&entry)
+                                && has_replica(header.id.epoch, entry.0)
+                        })
+                })
             });
-            // With a replication factor, the position may be that of a shard which the node lacks.
-            if !has_later_position || simulation.scenario.replication_factor.is_some() {
+            if simulation.scenario.has_report_log && !has_later_position {
                 simulation.faults.damaged_nodes.extend(witnesses);
                 simulation.faults.may_have_forked = true;
             }

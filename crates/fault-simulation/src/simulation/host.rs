@@ -124,6 +124,7 @@ impl Simulation {
 
     /// Starts node `id` unless it runs or was removed. Like a service manager, it retries.
     pub fn start_node(&mut self, id: NodeId) {
+        self.record_restart(id);
         let seed_peers = self
             .hosts
             .keys()

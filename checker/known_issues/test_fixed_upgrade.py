@@ -1,4 +1,4 @@
-"""Upgrades that lose what the earlier release had recorded."""
+"""Upgrades that must keep what the earlier release had recorded."""
 
 import os
 import time
@@ -7,12 +7,10 @@ from pathlib import Path
 import pytest
 
 from .conftest import REPOSITORY, DeploymentFactory
-from .expectation import check_promise, known_issue
-
-pytestmark = known_issue
+from .expectation import check_promise
 
 
-def test_known_issue_upgrade_during_an_outage_forgets_the_gap(
+def test_recovery_marks_the_gap_of_an_outage_that_began_before_the_upgrade(
     create_deployment: DeploymentFactory, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """`scripts/test upgrade` builds the earlier release."""
