@@ -396,10 +396,9 @@ impl Node {
         let (now_ms, replicas) = (self.context.now_ms(), &mut self.replicas);
         let response = match request {
             RecoveryRequest::Survey => self.rollback.is_verified().then(|| {
-                RecoveryResponse::Survey(
-                    self.create_inspector()
-                        .create_survey(self.recovery.key_counts()),
-                )
+                let inspector = self.create_inspector();
+                let survey = inspector.create_survey(self.recovery.key_counts());
+                RecoveryResponse::Survey(Box::new(survey))
             }),
             RecoveryRequest::Inspect(group) => {
                 replicas.wake_replica(group)?.poll_inspection(now_ms)

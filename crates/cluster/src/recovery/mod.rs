@@ -57,7 +57,7 @@ pub(crate) enum RecoveryRequest {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum RecoveryResponse {
-    Survey(NodeSurvey),
+    Survey(Box<NodeSurvey>),
     Metadata(Arc<Metadata>),
     Audit(ShardAudit),
 }

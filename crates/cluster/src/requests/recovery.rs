@@ -223,7 +223,7 @@ impl RecoveryCoordinator {
             Stage::Surveying(nodes) => {
                 let surveys = nodes.into_iter().zip(responses).map(|(node, response)| {
                     match into_recovery_response(response)? {
-                        RecoveryResponse::Survey(survey) => Some((node, survey)),
+                        RecoveryResponse::Survey(survey) => Some((node, *survey)),
                         _ => None,
                     }
                 });
