@@ -101,6 +101,9 @@ impl Config {
             .validate_sections()
             .with_context(|| format!("{} is invalid", path.display()))?;
         config.resolve_paths(path.parent().unwrap_or(Path::new("")));
+        if let Some(archive) = (config.operator.as_mut()).and_then(|own| own.archive.as_mut()) {
+            archive.node_data_directory = Some(config.data_directory.clone());
+        }
         config.path = path.into();
         Ok(config)
     }

@@ -1,7 +1,13 @@
 //! Files and directories that only their owner can read: atomic writes, and exclusive locks.
+//!
+//! The writes, removals and renames here are a part of the thread's [`Transaction`], if it has one.
+
+#[cfg(test)]
+pub mod faults;
+mod transaction;
 
 use std::fs::{self, DirBuilder, File, TryLockError};
-use std::io::Write;
+use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::time::Duration;
@@ -10,8 +16,20 @@ use anyhow::{Context, Result, bail};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tempfile::{NamedTempFile, TempDir};
+use walkdir::WalkDir;
 
+#[cfg(test)]
+use self::faults::inject_fault;
+pub use self::transaction::{Transaction, revert_interrupted_command, run_transaction};
 pub use crate::input::read_file;
+
+const TEMPORARY_PREFIX: &str = ".tmp";
+
+/// Precedes each change on the disk, so that a test can make it fail.
+#[cfg(not(test))]
+fn inject_fault() -> io::Result<()> {
+    Ok(())
+}
 
 /// Creates `directory` and its missing parents with mode 0700.
 pub fn create_private_directory(directory: &Path) -> Result<()> {
@@ -29,15 +47,47 @@ pub fn write_private_file(path: &Path, contents: &str) -> Result<()> {
 
 /// Like [`write_private_file`], for binary `contents`.
 pub fn write_private_bytes(path: &Path, contents: &[u8]) -> Result<()> {
-    let write_file = || {
-        let directory = get_parent_directory(path);
-        let mut file = NamedTempFile::new_in(directory)?;
-        file.write_all(contents)?;
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        File::open(directory)?.sync_all()
-    };
-    write_file().with_context(|| format!("cannot write {}", path.display()))
+    transaction::record_file(path, Some(contents))?;
+    replace_file(path, contents).with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn replace_file(path: &Path, contents: &[u8]) -> io::Result<()> {
+    inject_fault()?;
+    let mut file = NamedTempFile::with_prefix_in(TEMPORARY_PREFIX, get_parent_directory(path))?;
+    file.write_all(contents)?;
+    sync_file(file.as_file())?;
+    file.persist(path)?;
+    sync_parent_directory(path)
+}
+
+/// Removes `path` durably.
+pub fn remove_file(path: &Path) -> Result<()> {
+    transaction::record_file(path, None)?;
+    transaction::delete_file(path).with_context(|| format!("cannot remove {}", path.display()))
+}
+
+/// Renames the file `path` durably.
+pub fn rename_file(path: &Path, new_path: &Path) -> Result<()> {
+    let describe_failure = || format!("cannot rename {}", path.display());
+    let contents = fs::read(path).with_context(describe_failure)?;
+    transaction::record_file(new_path, Some(&contents))?;
+    transaction::record_file(path, None)?;
+    rename_entry(path, new_path).with_context(describe_failure)
+}
+
+fn rename_entry(path: &Path, new_path: &Path) -> io::Result<()> {
+    inject_fault()?;
+    fs::rename(path, new_path)?;
+    sync_parent_directory(new_path)
+}
+
+fn sync_parent_directory(path: &Path) -> io::Result<()> {
+    sync_file(&File::open(get_parent_directory(path))?)
+}
+
+/// The unit tests write thousands of files, and lose no power.
+fn sync_file(file: &File) -> io::Result<()> {
+    if cfg!(test) { Ok(()) } else { file.sync_all() }
 }
 
 pub fn write_json_file(path: &Path, document: &impl Serialize) -> Result<()> {
@@ -64,9 +114,11 @@ pub fn populate_directory<T>(
     write_entries: impl FnOnce(&Path) -> Result<T>,
 ) -> Result<T> {
     create_private_directory(directory)?;
+    let transaction = Transaction::begin(directory)?;
     let staging = TempDir::with_prefix_in(".init-", directory)
         .with_context(|| format!("cannot write to {}", directory.display()))?;
-    let output = write_entries(staging.path())?;
+    transaction::record_staging(staging.path())?;
+    let output = transaction::suspend_records(|| write_entries(staging.path()))?;
     let entries = staging.path().read_dir()?;
     let mut names = entries
         .map(|entry| Ok(entry?.file_name()))
@@ -82,11 +134,21 @@ pub fn populate_directory<T>(
             path.display()
         );
     }
-    for name in names {
-        fs::rename(staging.path().join(&name), directory.join(name))?;
+    for entry in WalkDir::new(staging.path()).min_depth(1) {
+        let entry = entry?;
+        let path = directory.join(entry.path().strip_prefix(staging.path())?);
+        match entry.file_type().is_dir() {
+            true => transaction::record_directory(&path)?,
+            false => transaction::record_file(&path, Some(&fs::read(entry.path())?))?,
+        }
     }
-    File::open(directory)?.sync_all()?;
-    Ok(output)
+    for name in names {
+        let path = directory.join(&name);
+        rename_entry(&staging.path().join(name), &path)
+            .with_context(|| format!("cannot create {}", path.display()))?;
+    }
+    drop(staging);
+    transaction.commit().map(|()| output)
 }
 
 /// Takes an advisory lock on `directory` itself, which leaves an empty directory empty.

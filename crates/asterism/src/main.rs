@@ -7,6 +7,7 @@
 #![deny(unsafe_code)]
 
 /// Replaces the standard macro, which panics once the terminal or pipe has closed.
+#[cfg(not(test))]
 macro_rules! eprintln {
     ($($argument:tt)*) => {{
         use std::io::Write as _;
@@ -28,13 +29,15 @@ mod terminal;
 
 use std::io;
 
-use clap::Parser;
-
 fn main() {
-    let command = commands::Command::parse();
+    let (command, directory) = commands::parse_arguments();
     process::enable_termination_as_pid_1();
     process::configure_allocator();
     process::reserve_descriptors();
+    // No command may act on partial changes. One that changes files fails after this error.
+    if let Some(Err(error)) = directory.as_deref().map(files::revert_interrupted_command) {
+        eprintln!("warning: {error:#}");
+    }
     let status = match commands::run_command(command) {
         Ok(()) => 0,
         Err(error) if is_broken_pipe(&error) => 1,

@@ -27,6 +27,11 @@ pub enum StopRisk {
     /// Peers verify a certificate in each handshake, so the node may not connect after its restart.
     #[error("a node's certificate has expired; run `asterism certificates renew` first")]
     CertificateExpired,
+    /// Likewise, a relay or a peer may not connect to the node again.
+    #[error(
+        "a node or a relay does not trust a certificate; clear `certificate_untrusted` in `asterism status` first"
+    )]
+    CertificateUntrusted,
     /// Explains the other risks, for which this node counts as stopped.
     #[error("the stop of node {0} was approved within the last minute, or is being checked")]
     OtherStop(NodeId),
@@ -43,6 +48,8 @@ impl ClusterStatus {
         let mut causes = self.health.causes.iter();
         let has_expired = causes.any(|cause| cause.has_code(CauseCode::CertificateExpired));
         risks.extend(has_expired.then_some(StopRisk::CertificateExpired));
+        let untrusted = self.health.find_cause(CauseCode::CertificateUntrusted);
+        risks.extend(untrusted.map(|_| StopRisk::CertificateUntrusted));
         risks
     }
 

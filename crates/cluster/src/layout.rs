@@ -7,6 +7,7 @@
 //! reserve                                    released when the disk is full
 //! spare-inodes/INDEX                         empty; removed when the volume has no free inodes
 //! relay-versions                             the collector's, as a witness of the relays' disks
+//! archive-location                           the archive's directory, which the operator listener writes
 //! metadata/DISK/…                            as below
 //! metadata-copy/SEQUENCE                     the last adopted metadata, for a recovery
 //! obsolete/NAME                              removed files of the metadata, until they are overwritten
@@ -64,6 +65,7 @@ pub(crate) fn get_entry_type(path: &Path) -> Option<EntryType> {
         [STOP_RECORD_FILE | "stop-record.tmp"] => Some(File),
         [NODE_STATE_FILE | "node-state.tmp" | ANCHOR_FILE | RESERVE_FILE] => Some(File),
         [RELAY_VERSIONS_FILE | "relay-versions.tmp"] => Some(File),
+        ["archive-location"] => Some(File),
         ["metadata" | EPOCHS_DIRECTORY | RESULTS_DIRECTORY | DOWNLOADS_DIRECTORY] => {
             Some(Directory)
         }

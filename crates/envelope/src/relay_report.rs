@@ -30,6 +30,9 @@ pub struct RelayReport {
 }
 
 impl RelayReport {
+    /// Starts the `fault` of a relay that could not connect to a server again.
+    pub const UNTRUSTED_CERTIFICATE_PREFIX: &str = "it cannot verify the certificate of ";
+
     /// Returns 32 bits that identify `token`.
     pub fn compute_token_fingerprint(token: &[u8]) -> String {
         hex::encode(&Sha256::digest(token)[..4])

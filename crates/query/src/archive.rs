@@ -7,6 +7,7 @@
 //! So is one with a row that has been hidden since, and a file that lacks an unhidden row is rewritten.
 
 mod hidden_rows;
+mod location;
 mod lookup;
 mod s3_checksums;
 
@@ -29,6 +30,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
 
 use self::hidden_rows::{compare_hidden_rows, digest_hidden_rows};
+pub use self::location::check_location;
 use self::s3_checksums::ChecksumStore;
 use crate::documents::{EpochDocument, MetricReports};
 use crate::export::{ExportOptions, start_export};
@@ -112,14 +114,7 @@ impl Archive {
         let mut lister = None;
         let store: Arc<dyn ObjectStore> = match (&config.directory, &config.s3) {
             (Some(directory), None) => {
-                tokio::fs::create_dir_all(directory)
-                    .await
-                    .with_context(|| {
-                        format!(
-                            "cannot create operator.archive.directory {}",
-                            directory.display()
-                        )
-                    })?;
+                check_location(config).await?;
                 Arc::new(LocalFileSystem::new_with_prefix(directory)?.with_fsync(true))
             }
             (None, Some(s3)) => {

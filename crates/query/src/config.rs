@@ -77,10 +77,13 @@ pub struct ArchiveConfig {
     /// The format of the files.
     #[serde(default = "get_default_archive_format")]
     pub format: ExportFormat,
-    /// A directory, which is created if absent.
+    /// A directory, which a node creates if it is absent at the node's first use of that path.
     pub directory: Option<PathBuf>,
     /// An S3-compatible store.
     pub s3: Option<S3Config>,
+    /// Where the node records that it has used `directory`. The server sets it, and no file does.
+    #[serde(skip)]
+    pub node_data_directory: Option<PathBuf>,
 }
 
 fn get_default_limited_tokens_path() -> PathBuf {

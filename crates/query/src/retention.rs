@@ -18,13 +18,14 @@ use scopeguard::ScopeGuard;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::archive::Archive;
+use crate::archive::{Archive, check_location};
 use crate::hidden_rows::hash_hidden_rows;
 use crate::source::{EpochSource, fetch_confirmed_view, get_ready_view, list_closed_epochs};
 use crate::{ArchiveConfig, OperatorConfig};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
+const LOCATION_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// An attempt that takes longer is reported as failing, and continues.
 const MAX_ATTEMPT_DURATION: Duration = Duration::from_secs(3600);
 /// The time for a close to reach every running node, and for their causes to reach the status.
@@ -134,23 +135,28 @@ impl Retention {
         }
     }
 
-    /// Reports `archive_failing` until the directory has accepted a write, so that a wrong path or
-    /// permission shows before the next close.
+    /// Reports `archive_failing` until the directory has accepted a write, and again if it vanishes,
+    /// so that a wrong path, permission or mount shows before the next close.
     async fn probe_directory(&self) {
         let Some(config) = &self.archive else { return };
         let Some(directory) = &config.directory else {
             return;
         };
         let check_access = async || Archive::open(config).await?.check_write_access().await;
-        let mut retry_delay = MIN_RETRY_DELAY;
-        while let Err(error) = check_access().await {
-            let path = directory.display();
-            tracing::warn!("cannot write to operator.archive.directory {path}: {error:#}");
-            self.update_progress(|progress| progress.is_directory_unwritable = true);
-            tokio::time::sleep(retry_delay).await;
-            retry_delay = MAX_RETRY_DELAY.min(retry_delay * 2);
+        loop {
+            let mut retry_delay = MIN_RETRY_DELAY;
+            while let Err(error) = check_access().await {
+                let path = directory.display();
+                tracing::warn!("cannot write to operator.archive.directory {path}: {error:#}");
+                self.update_progress(|progress| progress.is_directory_unwritable = true);
+                tokio::time::sleep(retry_delay).await;
+                retry_delay = MAX_RETRY_DELAY.min(retry_delay * 2);
+            }
+            self.update_progress(|progress| progress.is_directory_unwritable = false);
+            while check_location(config).await.is_ok() {
+                tokio::time::sleep(LOCATION_CHECK_INTERVAL).await;
+            }
         }
-        self.update_progress(|progress| progress.is_directory_unwritable = false);
     }
 
     async fn apply_settings(&self) {
@@ -366,10 +372,12 @@ impl Retention {
         let source = EpochSource::open(&self.cluster, epoch)?;
         // Reopening reads rotated credentials.
         let archive = Archive::open(config).await?;
-        archive
-            .store_epoch(&source)
-            .await
-            .with_context(|| format!("cannot archive epoch {epoch}"))
+        let store_epoch = async {
+            archive.store_epoch(&source).await?;
+            // The writes create the directory again if its mount has vanished meanwhile.
+            check_location(config).await
+        };
+        (store_epoch.await).with_context(|| format!("cannot archive epoch {epoch}"))
     }
 }
 

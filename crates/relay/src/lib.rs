@@ -101,6 +101,7 @@ pub fn start_relay(
     match &relay.mixing {
         Some(mixing) => {
             mixing.clone().start_polls(&mut polls);
+            polls.spawn(mixing.clone().watch_server_certificates(config.clone()));
             if let Some(files) = &config.listener.tls {
                 polls.spawn((mixing.clone()).watch_certificate(files.certificate_path.clone()));
             }

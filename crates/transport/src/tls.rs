@@ -10,11 +10,12 @@ use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider};
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::keepalive::LONG_KEEPALIVE_PROTOCOL;
-use crate::{TransportError, TransportOptions};
+use crate::{TransportError, TransportOptions, limit_duration};
 
 /// Returns the DNS name that the certificate of node `node_id` must contain. It is never resolved.
 pub fn format_node_name(node_id: u16) -> String {
@@ -36,6 +37,23 @@ pub(crate) fn verify_node_id(chain: &[CertificateDer], node_id: u16) -> Result<(
         &ParsedCertificate::try_from(certificate)?,
         &create_server_name(node_id),
     )
+}
+
+/// Returns whether a new connection to `peer` fails because this node refuses its certificate.
+pub async fn is_peer_untrusted(options: &TransportOptions, peer: u16, address: &str) -> bool {
+    let options = options.clone();
+    let endpoints = tokio::task::spawn_blocking(move || read_endpoints(&options));
+    let Ok(Ok(Endpoints { connector, .. })) = endpoints.await else {
+        return false;
+    };
+    let handshake = limit_duration(async {
+        let socket = TcpStream::connect(address).await?;
+        connector.connect(create_server_name(peer), socket).await
+    });
+    handshake.await.is_err_and(|error| {
+        let cause = error.get_ref().and_then(|cause| cause.downcast_ref());
+        matches!(cause, Some(rustls::Error::InvalidCertificate(_)))
+    })
 }
 
 /// The TLS settings from the current credential files. Getting them does not block.

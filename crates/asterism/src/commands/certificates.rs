@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 
 use super::DirectoryArgument;
+use crate::files::{rename_file, run_transaction};
 use crate::setup::Party;
 use crate::setup::authority::{Authority, CertificateSummary, DEFAULT_VALIDITY};
 use crate::terminal::{format_table, format_time, print_line};
@@ -37,6 +38,13 @@ pub struct AuthorityArguments {
 }
 
 pub fn run_command(arguments: Arguments) -> Result<()> {
+    let (Arguments::Renew { cluster, .. }
+    | Arguments::AddAuthority(AuthorityArguments { cluster, .. })
+    | Arguments::RetireAuthority(AuthorityArguments { cluster, .. })) = &arguments;
+    run_transaction(&cluster.directory, || change_certificates(&arguments))
+}
+
+fn change_certificates(arguments: &Arguments) -> Result<()> {
     match arguments {
         Arguments::Renew { cluster, validity } => {
             renew_certificates(&cluster.directory, validity.unwrap_or(DEFAULT_VALIDITY))
@@ -60,9 +68,13 @@ impl AuthorityArguments {
 }
 
 fn renew_certificates(directory: &Path, validity: Duration) -> Result<()> {
-    // A refusal must precede the first write.
+    // Running servers reload a certificate at once, so a refusal must precede the first one.
     let mut renewals = Vec::new();
     for party in Party::ALL {
+        let next_path = party.get_next_authority_path(directory);
+        if next_path.exists() {
+            rename_file(&next_path, &party.get_authority_path(directory))?;
+        }
         for path in party.list_identity_paths(directory)? {
             let names = CertificateSummary::load(&path)?.names;
             let authority_path = party.get_authority_path(directory);
@@ -103,17 +115,31 @@ fn renew_certificates(directory: &Path, validity: Duration) -> Result<()> {
 }
 
 fn add_authority(directory: &Path, party: Party) -> Result<()> {
-    let earlier_certificates = party.read_trusted_certificates(directory)?;
-    let authority = Authority::generate(party.name())?;
-    // The CA is trusted before it can issue, so an interruption leaves the directory usable.
-    let pem = format!("{}{earlier_certificates}", authority.certificate_pem());
+    let mut pem = party.read_trusted_certificates(directory)?;
+    let path = party.get_next_authority_path(directory);
+    if path.exists() {
+        // Clients may ship with that CA already.
+        eprintln!(
+            "{} already has a new CA, which stays. If it has leaked, delete it and repeat this command.",
+            path.display()
+        );
+    } else {
+        Authority::generate(party.name())?.save(&path)?;
+    }
+    let authority = Authority::load(&path)?;
+    if !pem.contains(authority.certificate_pem()) {
+        pem.insert_str(0, authority.certificate_pem());
+    }
     party.write_trusted_certificates(directory, &pem)?;
-    authority.save(&party.get_authority_path(directory))?;
     eprintln!("Once everyone has the new CA, run `asterism certificates renew`.");
     Ok(())
 }
 
 fn retire_authority(directory: &Path, party: Party) -> Result<()> {
+    ensure!(
+        !party.get_next_authority_path(directory).exists(),
+        "the certificates are from an earlier CA; run `asterism certificates renew` first"
+    );
     let authority_path = party.get_authority_path(directory);
     let issuer = CertificateSummary::load(&authority_path)?.issuer;
     for path in party.list_identity_paths(directory)? {

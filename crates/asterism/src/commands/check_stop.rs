@@ -16,6 +16,7 @@ use futures::future::join_all;
 use reqwest::Method;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::node::print_archive_step;
 use crate::operator_client::OperatorClient;
 use crate::terminal::print_line;
 
@@ -59,7 +60,8 @@ pub async fn check_stop(directory: &Path, node: NodeId, timeout: Duration) -> Re
         check.withdraw_stop().await;
     }
     result?;
-    print_line(format_args!("Node {node} is safe to stop."))
+    print_line(format_args!("Node {node} is safe to stop."))?;
+    print_archive_step(directory, node)
 }
 
 impl StopCheck {

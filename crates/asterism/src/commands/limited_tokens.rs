@@ -17,7 +17,7 @@ use crate::terminal::print_line;
 #[derive(Args)]
 pub struct TokenName {
     #[command(flatten)]
-    cluster: DirectoryArgument,
+    pub cluster: DirectoryArgument,
     /// The name of the token, such as its user.
     name: String,
 }
@@ -26,7 +26,7 @@ pub struct TokenName {
 #[command(group = ArgGroup::new("limits").required(true).multiple(true))]
 pub struct IssueArguments {
     #[command(flatten)]
-    token: TokenName,
+    pub token: TokenName,
     /// A registered metric that the token may read. Repeat the option for more [default: all]
     #[arg(
         long = "metric",

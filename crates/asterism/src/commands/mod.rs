@@ -14,6 +14,8 @@ mod export;
 mod figures;
 mod generate;
 mod init;
+#[cfg(test)]
+mod interruption_tests;
 mod limited_tokens;
 mod metrics;
 mod node;
@@ -39,7 +41,7 @@ use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use clap::{Args, CommandFactory, Parser, ValueHint};
+use clap::{Args, CommandFactory, FromArgMatches, Parser, ValueHint};
 use clap_complete::Shell;
 
 use crate::config::Config;
@@ -139,6 +141,15 @@ pub struct DirectoryArgument {
     /// The directory of the cluster, or of the relays or the randomness service for their operator.
     #[arg(long, short, value_name = "D", env = "ASTERISM_DIRECTORY", value_hint = ValueHint::DirPath)]
     pub directory: PathBuf,
+}
+
+/// Returns the process's command and its `--directory`, or exits with a usage error.
+pub fn parse_arguments() -> (Command, Option<PathBuf>) {
+    let matches = Command::command().get_matches();
+    let levels = std::iter::successors(Some(&matches), |level| Some(level.subcommand()?.1));
+    let directory = (levels.last()).and_then(|level| level.try_get_one("directory").ok()?.cloned());
+    let command = Command::from_arg_matches(&matches);
+    (command.unwrap_or_else(|error| error.exit()), directory)
 }
 
 pub fn run_command(command: Command) -> Result<()> {

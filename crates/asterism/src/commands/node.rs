@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use asterism_cluster_api::{
-    ClusterStatus, MAX_FULL_REPLICA_COUNT, Member, NodeId, find_zone_tolerant_count,
+    ClusterStatus, MAX_FULL_REPLICA_COUNT, Member, NodeId, NodeStatus, find_zone_tolerant_count,
 };
 use asterism_deployment::{ClusterFile, StatusError};
 use clap::{Args, Subcommand};
@@ -15,12 +15,12 @@ use reqwest::Method;
 use super::DirectoryArgument;
 use super::check_stop::check_stop;
 use crate::config::Config;
-use crate::files::{populate_directory, read_json_file, write_json_file};
+use crate::files::{Transaction, populate_directory, read_json_file, remove_file, write_json_file};
 use crate::input::read_toml;
 use crate::operator_client::OperatorClient;
 use crate::setup::{
     Endpoint, Host, NodePlan, NodeRole, NodeTemplate, PortAllocator, layout, publish_gateways,
-    remove_node_urls, save_cluster_file,
+    remove_node_urls, retire_config, save_cluster_file,
 };
 use crate::terminal::{create_spinner, print_line};
 
@@ -90,7 +90,9 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
 
 async fn add_node(arguments: AddArguments) -> Result<()> {
     let directory = &arguments.cluster.directory;
-    let mut file = ClusterFile::load(directory)?;
+    // A concurrent `node add` must not select the same ID.
+    let transaction = Transaction::begin(directory)?;
+    let file = ClusterFile::load(directory)?;
     let client = OperatorClient::load(directory)?;
     let status = client.get_status().await?;
     let pending_plan = find_pending_plan(&arguments, &file, &status)?;
@@ -99,6 +101,8 @@ async fn add_node(arguments: AddArguments) -> Result<()> {
         Some(plan) => plan,
         None => write_new_node(&arguments, &file, &status)?,
     };
+    // The cluster may register the node from now on, so its directory must stay.
+    transaction.commit()?;
     let (id, node_directory) = (plan.id, layout::get_node_directory(directory, plan.id));
     match client.send_json(Method::POST, "/v1/nodes", &plan.to_member()).await {
         Err(error) if error.is::<StatusError>() && is_first_attempt => {
@@ -109,10 +113,12 @@ async fn add_node(arguments: AddArguments) -> Result<()> {
         Err(error) if error.is::<StatusError>() => return Err(error),
         result => result.with_context(|| format!("node {id} may or may not be registered; repeat this command with the same arguments"))?,
     }
+    let transaction = Transaction::begin(directory)?;
+    let mut file = ClusterFile::load(directory)?;
     plan.add_urls(&mut file);
     save_cluster_file(directory, &file)?;
     publish_gateways(directory)?;
-    fs::remove_file(node_directory.join(layout::PENDING_MEMBER_FILE))?;
+    remove_file(&node_directory.join(layout::PENDING_MEMBER_FILE))?;
     if raises_replica_count(&status, &plan.to_member()) {
         eprintln!(
             "With node {id}, each shard gets {MAX_FULL_REPLICA_COUNT} replicas. The cluster then \
@@ -124,7 +130,8 @@ async fn add_node(arguments: AddArguments) -> Result<()> {
         "Added node {id}. Start it on {} with: asterism serve --config {}",
         plan.endpoint.host,
         node_directory.join(layout::CONFIG_FILE).display()
-    ))
+    ))?;
+    transaction.commit()
 }
 
 /// Returns whether `member` is the storage node with which shards get the most replicas by default.
@@ -199,7 +206,7 @@ fn write_new_node(
     let node_directory = layout::get_node_directory(directory, plan.id);
     ensure!(
         !node_directory.exists(),
-        "{} already exists; delete it if `status` does not list node {}",
+        "{} already exists; move it away if `status` does not list node {}",
         node_directory.display(),
         plan.id
     );
@@ -251,13 +258,7 @@ fn allocate_endpoint(
 async fn remove_node(directory: &Path, id: NodeId, no_wait: bool) -> Result<()> {
     let client = OperatorClient::load(directory)?;
     let status = client.get_status().await?;
-    if has_collector(&layout::get_node_directory(directory, id)) {
-        ensure!(
-            has_other_collector(directory, id)?,
-            "node {id} is the last collector, and `node add` copies its configuration; first run \
-             `asterism node add --role collector`"
-        );
-    }
+    check_remaining_collectors(directory, &status, id)?;
     client
         .send_request(Method::DELETE, &format!("/v1/nodes/{id}"), |request| {
             request
@@ -273,9 +274,49 @@ async fn remove_node(directory: &Path, id: NodeId, no_wait: bool) -> Result<()> 
     wait_until_removed(&OperatorClient::load(directory)?, id).await?;
     disable_node_config(directory, id)?;
     print_line(format_args!(
-        "Removed node {id}. Stop its process and delete its directory, which may hold sealed data.\n\
+        "Removed node {id}. Stop its process and erase its data directory, which may hold sealed data.\n\
          If it was down, confirm that afterwards with: asterism acknowledge removed_node_not_erased --node {id}"
+    ))?;
+    print_archive_step(directory, id)
+}
+
+/// Precedes any erasure of the disk of node `id`, if that may hold an archive.
+pub(super) fn print_archive_step(directory: &Path, id: NodeId) -> Result<()> {
+    let path = layout::get_node_directory(directory, id).join(layout::CONFIG_FILE);
+    let config =
+        read_toml::<Config>(&path).or_else(|_| read_toml(&path.with_added_extension("removed")));
+    let archive = match config.map(|config| config.operator?.archive?.directory) {
+        Ok(None) => return Ok(()),
+        Ok(Some(path)) => format!("its operator.archive.directory, {}", path.display()),
+        Err(_) => "any operator.archive.directory".into(),
+    };
+    print_line(format_args!(
+        "Before you erase more than its data directory, copy {archive}: it may have the only copy of expired results."
     ))
+}
+
+/// Fails if no collector would take reports after the removal of node `id`.
+fn check_remaining_collectors(directory: &Path, status: &ClusterStatus, id: NodeId) -> Result<()> {
+    let is_collector = |node: &&NodeStatus| {
+        let node_directory = layout::get_node_directory(directory, node.member.id);
+        !node.is_draining && (!node.member.is_storage || has_collector(&node_directory))
+    };
+    let Some(target) = status.find_node(id).filter(is_collector) else {
+        return Ok(());
+    };
+    let collectors = status.nodes.iter().filter(is_collector);
+    let others = Vec::from_iter(collectors.filter(|node| node.member.id != id));
+    ensure!(
+        !others.is_empty(),
+        "node {id} is the last collector, and `node add` copies its configuration; first run \
+         `asterism node add --role collector`, and start that node"
+    );
+    ensure!(
+        !target.is_up || others.iter().any(|node| node.is_up),
+        "node {id} is the last collector that is up; first start node {}",
+        others[0].member.id
+    );
+    Ok(())
 }
 
 fn has_collector(node_directory: &Path) -> bool {
@@ -292,11 +333,7 @@ pub(super) fn has_other_collector(directory: &Path, id: NodeId) -> Result<bool> 
 
 /// Without a configuration, `up` and the rotation commands skip the directory of node `id`.
 pub(super) fn disable_node_config(directory: &Path, id: NodeId) -> Result<()> {
-    let config_path = layout::get_node_directory(directory, id).join(layout::CONFIG_FILE);
-    if config_path.exists() {
-        fs::rename(&config_path, config_path.with_added_extension("removed"))?;
-    }
-    Ok(())
+    retire_config(&layout::get_node_directory(directory, id))
 }
 
 async fn wait_until_removed(client: &OperatorClient, id: NodeId) -> Result<()> {

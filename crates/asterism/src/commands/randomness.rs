@@ -11,7 +11,7 @@ use clap::{Args, Subcommand, value_parser};
 use super::DirectoryArgument;
 use super::relay::{AddArguments, FileArguments, UrlArguments};
 use crate::config::Config;
-use crate::files::populate_directory;
+use crate::files::{Transaction, populate_directory};
 use crate::operator_client::OperatorClient;
 use crate::setup::{
     Host, Party, PortAllocator, RandomnessService, ScheduleOptions, add_replica,
@@ -103,6 +103,23 @@ impl ReplicaArgument {
 }
 
 pub async fn run_command(arguments: Arguments) -> Result<()> {
+    let directory = match &arguments {
+        Arguments::Import(FileArguments { target: party, .. })
+        | Arguments::SetPublicUrls(UrlArguments { service: party, .. })
+        | Arguments::Add(AddArguments { service: party, .. })
+        | Arguments::Remove { service: party, .. } => &party.directory,
+        // `init` has a transaction of its own, and the others change no file.
+        Arguments::Init(_)
+        | Arguments::Status(_)
+        | Arguments::ConfirmEpoch { .. }
+        | Arguments::Reseed { .. } => return run_subcommand(arguments).await,
+    };
+    let transaction = Transaction::begin(directory)?;
+    run_subcommand(arguments).await?;
+    transaction.commit()
+}
+
+async fn run_subcommand(arguments: Arguments) -> Result<()> {
     match arguments {
         Arguments::Init(arguments) => create_service(&arguments),
         Arguments::Import(FileArguments { target, path }) => {
@@ -124,7 +141,8 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         Arguments::Remove { service, number } => {
             remove_replica(&service.directory, number)?;
             print_line(format_args!(
-                "Removed randomness-{number}. Stop it, and erase its disk, which yields all future keys.\n{RESTART_STEP}"
+                "Removed randomness-{number}. Keep it running until `asterism randomness status` shows that \
+                 another replica has the keys.\nThen stop it, and erase its disk, which yields all future keys.\n{RESTART_STEP}"
             ))
         }
         Arguments::Status(replica) => {

@@ -11,7 +11,7 @@ use clap::{Args, Subcommand, value_parser};
 use reqwest::{Method, RequestBuilder, StatusCode};
 
 use super::DirectoryArgument;
-use crate::files::{populate_directory, write_json_file};
+use crate::files::{Transaction, create_private_directory, populate_directory, write_json_file};
 use crate::operator_client::OperatorClient;
 use crate::setup::{
     Gateways, Host, PortAllocator, RelayService, allocate_added_endpoint, disable_forwarding,
@@ -160,6 +160,25 @@ pub struct InitArguments {
 }
 
 pub async fn run_command(arguments: Arguments) -> Result<()> {
+    let party = match &arguments {
+        Arguments::Export(party)
+        | Arguments::DisableForwarding(party)
+        | Arguments::SetZones { service: party, .. }
+        | Arguments::EnableForwarding { service: party, .. } => party,
+        Arguments::Import(file) | Arguments::Update { file, .. } => &file.target,
+        Arguments::SetPublicUrls { arguments, .. } => &arguments.service,
+        Arguments::Add { server, .. } => &server.service,
+        // These begin a transaction once they change files.
+        Arguments::Init(_) | Arguments::Remove { .. } | Arguments::Readmit(_) => {
+            return run_subcommand(arguments).await;
+        }
+    };
+    let transaction = Transaction::begin(&party.directory)?;
+    run_subcommand(arguments).await?;
+    transaction.commit()
+}
+
+async fn run_subcommand(arguments: Arguments) -> Result<()> {
     match arguments {
         Arguments::Export(cluster) => export_gateways(&cluster.directory),
         Arguments::Import(FileArguments { target, path }) => {
@@ -243,8 +262,15 @@ fn create_relays(arguments: &InitArguments) -> Result<()> {
     );
     let endpoints = PortAllocator::for_directory(directory, arguments.base_port, arguments.tls)?
         .allocate_endpoints(&arguments.hosts, arguments.relay_count)?;
-    let gateways = match &arguments.gateways_path {
-        Some(path) => Gateways::load(path)?,
+    let received = arguments
+        .gateways_path
+        .as_deref()
+        .map(Gateways::load)
+        .transpose()?;
+    create_private_directory(directory)?;
+    let transaction = Transaction::begin(directory)?;
+    let gateways = match received {
+        Some(gateways) => gateways,
         None => Gateways::describe_cluster(directory)
             .context("--gateways is required outside a cluster directory")?,
     };
@@ -266,7 +292,8 @@ fn create_relays(arguments: &InitArguments) -> Result<()> {
         endpoints.len(),
         directory.display()
     ))?;
-    service.publish(directory)
+    service.publish(directory)?;
+    transaction.commit()
 }
 
 fn set_zones(directory: &Path, zones: &[String]) -> Result<()> {
@@ -302,12 +329,12 @@ async fn remove_relay(directory: &Path, name: &str, options: RemovalOptions) -> 
     if has_cluster && layout::list_relay_directories(directory)?.is_empty() {
         return remove_member(directory, name, options).await;
     }
-    let mut service = RelayService::load_own(directory)?;
+    let service = RelayService::load_own(directory)?;
     // A recovery can undo the cluster's step of an earlier removal.
     if has_cluster && service.find_number(name).is_none() {
         return remove_member(directory, name, options).await;
     }
-    let number = service.check_removal(name)?;
+    service.check_removal(name)?;
     match has_cluster {
         true => match remove_member(directory, name, options).await {
             Err(error) if has_never_joined(directory, name, &error).await? => print_line(
@@ -319,12 +346,16 @@ async fn remove_relay(directory: &Path, name: &str, options: RemovalOptions) -> 
             "Keep {name} running until the cluster's operator has completed `asterism relay remove {name}`."
         ))?,
     }
-    service.remove_relay(directory, number)?;
+    let transaction = Transaction::begin(directory)?;
+    // Other commands may have changed the file during the wait.
+    let mut service = RelayService::load_own(directory)?;
+    service.remove_relay(directory, service.check_removal(name)?)?;
     eprintln!(
         "Copy each remaining config.toml to relays on other machines. They need no restart.\n\
          Until a relay has its file, it counts {name} as down, so a further failure delays retried uploads."
     );
-    service.publish(directory)
+    service.publish(directory)?;
+    transaction.commit()
 }
 
 /// Returns whether `error` is the cluster's refusal to remove a relay that it does not know.

@@ -10,6 +10,7 @@ use clap::Subcommand;
 use reqwest::Method;
 
 use super::DirectoryArgument;
+use crate::files::run_transaction;
 use crate::operator_client::OperatorClient;
 use crate::setup::{ScheduleArgument, SubmitStore, add_service_schedule, layout};
 use crate::terminal::{format_table, print_line};
@@ -37,7 +38,9 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         Arguments::Add { target, schedule } => {
             let directory = &target.directory;
             let has_service = !layout::list_replica_directories(directory)?.is_empty();
-            if has_service && add_service_schedule(directory, &schedule)? {
+            if has_service
+                && run_transaction(directory, || add_service_schedule(directory, &schedule))?
+            {
                 return print_line(
                     "Added the schedule to each randomness-N/config.toml. Copy them, and restart the replicas one at a time.\n\
                      Then repeat this command in the cluster's directory, which adds the schedule to the cluster.",

@@ -7,6 +7,7 @@ use asterism_deployment::ClusterFile;
 use clap::Subcommand;
 
 use super::DirectoryArgument;
+use crate::files::run_transaction;
 use crate::setup::layout;
 use crate::setup::signing_keys::{add_signing_key, create_standby_key, remove_oldest_signing_key};
 use crate::terminal::print_line;
@@ -39,9 +40,16 @@ pub enum Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> Result<()> {
+    let (Arguments::Rotate { cluster, .. }
+    | Arguments::CreateStandby { cluster, .. }
+    | Arguments::Retire { cluster, .. }) = &arguments;
+    run_transaction(&cluster.directory, || change_keys(&arguments))
+}
+
+fn change_keys(arguments: &Arguments) -> Result<()> {
     match arguments {
         Arguments::CreateStandby { cluster, file } => {
-            return print_line(create_standby_key(&cluster.directory, &file)?);
+            return print_line(create_standby_key(&cluster.directory, file)?);
         }
         Arguments::Rotate { cluster, standby } => {
             add_signing_key(&cluster.directory, standby.as_deref())?;
@@ -50,7 +58,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         }
         Arguments::Retire { cluster, yes } => {
             ensure!(
-                yes,
+                *yes,
                 "clients that ship with only the oldest key could no longer report; add --yes to retire it"
             );
             remove_oldest_signing_key(&cluster.directory)?;

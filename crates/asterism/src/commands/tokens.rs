@@ -12,6 +12,7 @@ use reqwest::StatusCode;
 
 use super::DirectoryArgument;
 use super::limited_tokens::{IssueArguments, TokenName, issue_token, revoke_token};
+use crate::files::Transaction;
 use crate::operator_client::OperatorClient;
 use crate::setup::tokens::{TokenList, TokenRole};
 use crate::setup::{publish_gateways, save_cluster_file};
@@ -53,8 +54,17 @@ pub struct TokenFiles {
 }
 
 pub async fn run_command(arguments: Arguments) -> Result<()> {
+    let transaction = Transaction::begin(match &arguments {
+        Arguments::Show(files) => return print_line(files.load_tokens()?.1),
+        Arguments::Rotate(files) | Arguments::Activate(files) | Arguments::Retire { files, .. } => {
+            &files.cluster.directory
+        }
+        Arguments::Issue(IssueArguments { token, .. }) | Arguments::Revoke(token) => {
+            &token.cluster.directory
+        }
+    })?;
     match arguments {
-        Arguments::Show(files) => print_line(files.load_tokens()?.1),
+        Arguments::Show(_) => unreachable!("it has returned"),
         Arguments::Rotate(files) => files.rotate_token().await,
         Arguments::Activate(files) => files.activate_token(true).await,
         Arguments::Retire { files, force } => {
@@ -66,7 +76,8 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         }
         Arguments::Issue(arguments) => issue_token(arguments).await,
         Arguments::Revoke(name) => revoke_token(name),
-    }
+    }?;
+    transaction.commit()
 }
 
 impl TokenFiles {

@@ -6,6 +6,7 @@ mod data_directory;
 mod gateway_urls;
 mod logging;
 mod node;
+mod peer_certificates;
 mod resource_budget;
 
 use std::time::Duration;

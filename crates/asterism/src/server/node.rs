@@ -12,6 +12,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::certificate_expiry::watch_node_certificate;
 use super::curve_backend::{CURVE_SERVICE, wait_for_disagreement};
+use super::peer_certificates::watch_peer_certificates;
 use super::resource_budget::MachineResources;
 use crate::config::{Config, NodeConfig};
 
@@ -32,6 +33,7 @@ pub async fn run_node(
         certificate_path: identity.certificate_path.clone(),
         private_key_path: identity.private_key_path,
     };
+    let peer_options = transport.clone();
     let report_log = config.report_log.map(|config| config.open_store());
     let node_shutdown = CancellationToken::new();
     let node = asterism_cluster::start_node(
@@ -50,6 +52,8 @@ pub async fn run_node(
     let watch = watch_node_certificate(node.cluster(), identity.certificate_path);
     tokio::spawn(shutdown.clone().run_until_cancelled_owned(watch));
     let disk = Arc::new(OsDisk::new(&config.data_directory).context("cannot open data_directory")?);
+    let watch = watch_peer_certificates(node.cluster(), peer_options);
+    tokio::spawn(shutdown.clone().run_until_cancelled_owned(watch));
     let collector = (config.collector)
         .map(|config| {
             start_collector(

@@ -20,6 +20,9 @@ pub const DEFAULT_VALIDITY: Duration = Duration::from_hours(730 * 24);
 const AUTHORITY_VALIDITY: Duration = Duration::from_hours(3650 * 24);
 /// A node whose clock is behind by up to this much still accepts a new certificate.
 const CLOCK_SKEW_ALLOWANCE: Duration = Duration::from_hours(60 * 24);
+/// The start of the name of each generated CA.
+pub const NAME_PREFIX: &str = "Asterism ";
+const MIN_VALIDITY: Duration = Duration::from_hours(1);
 const PRIVATE_KEY_HEADER: &str = "-----BEGIN PRIVATE KEY-----";
 
 /// A CA with its private key.
@@ -31,7 +34,7 @@ pub struct Authority {
 impl Authority {
     /// Generates a CA. A random suffix of `name` distinguishes it from its predecessors.
     pub fn generate(name: &str) -> Result<Self> {
-        let common_name = format!("Asterism {name} CA {:08x}", rand::random::<u32>());
+        let common_name = format!("{NAME_PREFIX}{name} CA {:08x}", rand::random::<u32>());
         let mut parameters = create_parameters(&common_name, &[], AUTHORITY_VALIDITY)?;
         parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
@@ -73,7 +76,7 @@ impl Authority {
     /// Writes a new private key and its certificate for `names`, which are DNS names or addresses.
     pub fn issue_identity(&self, path: &Path, names: &[String], validity: Duration) -> Result<()> {
         ensure!(
-            (Duration::from_hours(1)..=AUTHORITY_VALIDITY).contains(&validity),
+            (MIN_VALIDITY..=AUTHORITY_VALIDITY).contains(&validity),
             "--validity is {}, expected 1h to 3650d",
             humantime::format_duration(validity)
         );
@@ -110,6 +113,13 @@ impl CertificateSummary {
 
     pub fn has_expired(&self) -> bool {
         self.expiry_unix_s < ASN1Time::now().timestamp()
+    }
+
+    /// Returns `None` if no certificate can be issued with the same expiry.
+    pub fn get_remaining_validity(&self) -> Option<Duration> {
+        let remaining_s = u64::try_from(self.expiry_unix_s - ASN1Time::now().timestamp()).ok()?;
+        Some(Duration::from_secs(remaining_s))
+            .filter(|validity| (MIN_VALIDITY..=AUTHORITY_VALIDITY).contains(validity))
     }
 
     fn parse(text: &str) -> Option<Self> {

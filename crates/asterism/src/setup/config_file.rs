@@ -7,7 +7,7 @@ use serde::Serialize;
 use toml_edit::{DocumentMut, Item, Value};
 
 use super::layout;
-use crate::files::{read_file, write_private_file};
+use crate::files::{read_file, rename_file, write_private_file};
 
 /// Sets the dotted `key` in the configuration of one process, and returns whether that changed it.
 pub fn set_config_value(process_directory: &Path, key: &str, value: Value) -> Result<bool> {
@@ -51,7 +51,7 @@ fn set_config_item(process_directory: &Path, key: &str, new_item: Item) -> Resul
 pub fn retire_config(process_directory: &Path) -> Result<()> {
     let path = process_directory.join(layout::CONFIG_FILE);
     if path.exists() {
-        std::fs::rename(&path, path.with_added_extension("removed"))?;
+        rename_file(&path, &path.with_added_extension("removed"))?;
     }
     Ok(())
 }

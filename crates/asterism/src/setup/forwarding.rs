@@ -1,6 +1,5 @@
 //! `forwarding.json`: all that the randomness operator gives to relays that it runs itself.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -9,7 +8,7 @@ use asterism_relay::ForwardingFile;
 
 use super::replicas::ReplicaFiles;
 use super::{RandomnessService, layout};
-use crate::files::write_json_file;
+use crate::files::{remove_file, write_json_file};
 
 /// Lets the relays of `directory` forward evaluations to the replicas of `service_directory`, with
 /// the quota of the first replica.
@@ -36,7 +35,7 @@ pub fn enable_forwarding(directory: &Path, service_directory: &Path) -> Result<(
 
 pub fn disable_forwarding(directory: &Path) -> Result<()> {
     for path in list_forwarding_paths(directory)?.filter(|path| path.exists()) {
-        fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
+        remove_file(&path)?;
     }
     Ok(())
 }

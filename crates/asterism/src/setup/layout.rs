@@ -3,6 +3,7 @@
 //! ```text
 //! cluster.json              URLs, CA certificates and the admin and submitter tokens
 //! authority.pem             the cluster's CA with its private key
+//! next-*authority.pem       a party's new CA, from `add-authority` until `renew`
 //! recovery-key.json         opens the epochs' keys in the report log
 //! node-N/                   everything that node N needs on its machine
 //! report-log/               the report log of a cluster on one machine
@@ -23,6 +24,7 @@ use anyhow::{Context, Result, ensure};
 use asterism_cluster_api::NodeId;
 
 pub const AUTHORITY_FILE: &str = "authority.pem";
+pub const NEXT_AUTHORITY_PREFIX: &str = "next-";
 pub const RECOVERY_KEY_FILE: &str = "recovery-key.json";
 pub const RANDOMNESS_AUTHORITY_FILE: &str = "randomness-authority.pem";
 pub const RANDOMNESS_SERVICE_FILE: &str = "randomness.json";

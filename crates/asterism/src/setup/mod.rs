@@ -23,7 +23,7 @@ mod submit_store;
 pub mod tokens;
 
 pub use cluster::{create_cluster, save_cluster_file};
-pub use config_file::set_config_section;
+pub use config_file::{retire_config, set_config_section};
 pub use endpoint::{Endpoint, Host, PORT_COUNT, PortAllocator, allocate_added_endpoint};
 pub use forwarding::{
     disable_forwarding, enable_forwarding, initialize_forwarding, update_forwarding,

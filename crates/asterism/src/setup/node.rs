@@ -13,7 +13,7 @@ use clap::ValueEnum;
 
 use super::authority::{Authority, DEFAULT_VALIDITY};
 use super::tokens::generate_token;
-use super::{Endpoint, LogLocation, layout};
+use super::{Endpoint, LogLocation, Party, layout};
 use crate::config::{Config, NodeConfig};
 use crate::files::{create_private_directory, read_file, write_private_file};
 use crate::input::read_toml;
@@ -198,7 +198,7 @@ impl NodeTemplate {
 
     /// Takes the settings and files of the first node in `directory` that has a collector.
     pub fn load(directory: &Path) -> Result<Self> {
-        let authority = Authority::load(&directory.join(layout::AUTHORITY_FILE))?;
+        let authority = Party::Cluster.load_issuing_authority(directory)?;
         for node_directory in layout::list_node_directories(directory)? {
             let config: Config = read_toml(&node_directory.join(layout::CONFIG_FILE))?;
             if config.collector.is_some() {

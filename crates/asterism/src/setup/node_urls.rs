@@ -15,6 +15,7 @@ use super::authority::CertificateSummary;
 use super::node::OPERATOR_PORT_OFFSET;
 use super::{Host, NodePlan, layout, publish_gateways, save_cluster_file};
 use crate::config::Config;
+use crate::files::Transaction;
 use crate::input::read_toml;
 use crate::terminal::print_line;
 
@@ -38,6 +39,7 @@ pub fn remove_node_urls(
             false => kept_addresses.extend(addresses),
         }
     }
+    let transaction = Transaction::begin(directory)?;
     let mut file = ClusterFile::load(directory)?;
     let (mut removed_urls, mut unknown_urls) = (Vec::new(), Vec::new());
     let is_kept = |url: &str| contains_url(&kept_addresses, url);
@@ -61,7 +63,8 @@ pub fn remove_node_urls(
             unknown_urls.join(", ")
         );
     }
-    publish_gateways(directory)
+    publish_gateways(directory)?;
+    transaction.commit()
 }
 
 /// Combines the hosts and ports in the node's peer address, certificate and listeners. Its

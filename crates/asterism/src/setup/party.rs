@@ -2,11 +2,11 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use asterism_deployment::ClusterFile;
 use clap::ValueEnum;
 
-use super::authority::{Authority, CertificateSummary, DEFAULT_VALIDITY};
+use super::authority::{Authority, CertificateSummary, DEFAULT_VALIDITY, NAME_PREFIX};
 use super::exchange::check_urls;
 use super::{
     Endpoint, Host, RandomnessService, RelayService, layout, publish_gateways, save_cluster_file,
@@ -42,6 +42,34 @@ impl Party {
         })
     }
 
+    /// Returns the file of the CA that `add-authority` has created, and that issues from `renew` on.
+    pub fn get_next_authority_path(self, directory: &Path) -> PathBuf {
+        let name = self.get_authority_path(Path::new(""));
+        directory.join(format!(
+            "{}{}",
+            layout::NEXT_AUTHORITY_PREFIX,
+            name.display()
+        ))
+    }
+
+    /// Returns the CA of its present certificates, which the other parties and the clients trust.
+    pub fn load_issuing_authority(self, directory: &Path) -> Result<Authority> {
+        let path = self.get_authority_path(directory);
+        let authority = Authority::load(&path)?;
+        let issuer = CertificateSummary::load(&path)?.issuer;
+        // The `add-authority` of 0.4.0-dev and earlier has overwritten the issuing CA.
+        let issuers = (self.list_identity_paths(directory)?.into_iter())
+            .filter_map(|path| Some(CertificateSummary::load(&path).ok()?.issuer));
+        let issuers = Vec::from_iter(issuers.filter(|name| name.contains(NAME_PREFIX)));
+        ensure!(
+            issuers.is_empty() || issuers.contains(&issuer),
+            "the CA in {} has issued no certificate yet, so others may not trust it; once everyone \
+             has it, run `asterism certificates renew` first",
+            path.display()
+        );
+        Ok(authority)
+    }
+
     /// Returns the certificate files of its processes in `directory`.
     pub fn list_identity_paths(self, directory: &Path) -> Result<Vec<PathBuf>> {
         let directories = match self {
@@ -65,47 +93,31 @@ impl Party {
     ) -> Result<()> {
         let path = process_directory.join(layout::IDENTITY_FILE);
         match endpoint.has_tls {
-            true => self.write_identity(
-                directory,
+            true => self.load_issuing_authority(directory)?.issue_identity(
                 &path,
-                vec![endpoint.host.to_string()],
-                public_urls,
+                &add_host_names(vec![endpoint.host.to_string()], public_urls)?,
+                DEFAULT_VALIDITY,
             ),
             false => Ok(()),
         }
     }
 
-    /// Adds the hosts of `urls` to each certificate. The earlier names stay, for shipped clients.
+    /// Adds the hosts of `urls` to each certificate. The earlier names stay, for shipped clients,
+    /// and so do the issuer and the expiry.
     pub fn certify_urls(self, directory: &Path, urls: &[String]) -> Result<()> {
         check_urls(urls)?;
         let paths = self.list_identity_paths(directory)?;
+        if paths.is_empty() {
+            return Ok(());
+        }
+        let authority = self.load_issuing_authority(directory)?;
         for path in &paths {
-            self.write_identity(directory, path, CertificateSummary::load(path)?.names, urls)?;
+            let summary = CertificateSummary::load(path)?;
+            let validity = summary.get_remaining_validity().unwrap_or(DEFAULT_VALIDITY);
+            authority.issue_identity(path, &add_host_names(summary.names, urls)?, validity)?;
         }
-        if !paths.is_empty() {
-            print_copy_instruction(layout::IDENTITY_FILE);
-        }
+        print_copy_instruction(layout::IDENTITY_FILE);
         Ok(())
-    }
-
-    fn write_identity(
-        self,
-        directory: &Path,
-        path: &Path,
-        mut names: Vec<String>,
-        urls: &[String],
-    ) -> Result<()> {
-        for url in urls {
-            let name = Host::from_url(url)?.to_string();
-            if !names.contains(&name) {
-                names.push(name);
-            }
-        }
-        Authority::load(&self.get_authority_path(directory))?.issue_identity(
-            path,
-            &names,
-            DEFAULT_VALIDITY,
-        )
     }
 
     /// Returns the certificates of its CAs that are trusted now.
@@ -157,6 +169,16 @@ impl Party {
             }
         }
     }
+}
+
+fn add_host_names(mut names: Vec<String>, urls: &[String]) -> Result<Vec<String>> {
+    for url in urls {
+        let name = Host::from_url(url)?.to_string();
+        if !names.contains(&name) {
+            names.push(name);
+        }
+    }
+    Ok(names)
 }
 
 /// Writes `pem` to the file `name` of each process.

@@ -74,6 +74,10 @@ pub fn remove_oldest_signing_key(directory: &Path) -> Result<()> {
             "there is 1 signing key, expected at least 2; run `asterism signing-key rotate` first"
         );
         keys.pop();
+        eprintln!(
+            "Removed the oldest key, so {} of them still sign.",
+            keys.len()
+        );
         Ok(())
     })
 }

@@ -3,6 +3,7 @@
 mod analysis_guide;
 mod archives;
 mod audit;
+mod authority_rotation;
 mod bootstrap;
 mod capacity;
 mod certificate_expiry;
@@ -26,6 +27,7 @@ mod maintenance;
 mod membership;
 mod metrics;
 mod modes;
+mod node_removal;
 mod numeric;
 mod planning;
 mod processes;

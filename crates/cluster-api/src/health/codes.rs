@@ -41,7 +41,8 @@ define_codes! {
     StatusUnavailable = "status_unavailable", Critical Condition,
         "Ask another node. If this one does not recover within a minute, read its log.";
     NodeRemoved = "node_removed", Critical Condition,
-        "Ask a member of the cluster. Stop this node and erase its disk.";
+        "Ask a member of the cluster. Stop this node and erase its data directory. Keep any \
+         operator.archive.directory, which may have the only copy of expired results.";
     ShardUnavailable = "shard_unavailable", Critical Condition,
         "Start the nodes that hold the shard. A slow or full disk is not lost: relieve it, and keep \
          its data. Only if most replicas are lost or damaged for good, run `asterism recover`.";
@@ -69,11 +70,11 @@ define_codes! {
         "Have the relays started with their disks, or remove those whose disks are lost with \
          `asterism relay remove --force`. `asterism epoch force-close` gives up their reports.";
     RelayDeletionOverdue = "relay_deletion_overdue", Critical Condition,
-        "Have the relay operator start the relay, which then deletes. Otherwise have its disk \
-         erased, and remove it by force.";
+        "Have the relay operator start the relay, which then deletes. Only if it can never start \
+         again, remove it by force, and have its disk erased.";
     RecoveryNeeded = "recovery_needed", Critical Condition,
-        "If these nodes were declared lost, stop them and erase their disks. If they were restored \
-         from old copies, start all of them and run `asterism recover`.";
+        "If these nodes were declared lost, stop them and erase their data directories. If they were \
+         restored from old copies, start all of them and run `asterism recover`.";
     ReportLogForeign = "report_log_foreign", Critical Condition,
         "Give this cluster an empty directory or prefix in `[report_log]`. To continue the other \
          cluster instead, restore its cluster directory and run `asterism recover`.";
@@ -110,13 +111,14 @@ define_codes! {
         "Restore the majority of every shard of the epoch, as for `shard_unavailable`. If it is \
          incomplete and every shard has a leader, run `asterism epoch force-close`.";
     DeletionOverdue = "deletion_overdue", Critical Condition,
-        "Start the node, which deletes before it serves. Otherwise erase its disk and remove it.";
+        "Start the node, which deletes before it serves. Otherwise run `asterism node remove`, \
+         and once that has finished, erase the node's data directory.";
     ResultsDisputed = "results_disputed", Critical Condition,
         "Start every replica of the shard, so that a majority decides. If all are up, stop the \
          node whose hardware is suspect and start it without its data directory.";
     ResultDiverged = "result_diverged", Critical Incident,
-        "The published results are the majority's. Test the node's memory and disk, and start it \
-         without its data directory. Then run `asterism acknowledge result_diverged`.";
+        "The published results are the majority's. Test the node's memory and disk. Once `asterism \
+         node check-stop` approves it, start it without its data directory. Then run `asterism acknowledge result_diverged`.";
     CertificateExpired = "certificate_expired", Critical Condition,
         "Run `asterism certificates renew` before any node restarts. The node's connections outlast \
          its certificate, but new ones fail.";
@@ -137,7 +139,8 @@ define_codes! {
         "Stop the node that most others name, and start it with its own data directory or an empty \
          one.";
     RemovedNodeNotErased = "removed_node_not_erased", Warning Incident,
-        "Erase or destroy the node's disk. Then run `asterism acknowledge \
+        "Copy any operator.archive.directory from the node, since it may have the only copy of expired \
+         results. Then erase or destroy the node's disk, and run `asterism acknowledge \
          removed_node_not_erased`.";
     NodeDown = "node_down", Warning Condition,
         "Start the node, or replace it with `asterism node add` and `asterism node remove`.";
@@ -147,8 +150,13 @@ define_codes! {
         "Repair the network, the firewall or the MTU between these nodes. Stop no other node until \
          then, unless `asterism node check-stop` approves it.";
     DiskFailing = "disk_failing", Warning Condition,
-        "Replace the disk. While `no_quorum`, `shard_unavailable` or `results_unavailable` is listed, \
-         keep the data directory, and copy it to the new disk. Otherwise start the node without it.";
+        "Replace the disk, and copy any operator.archive.directory to the new one. While `no_quorum`, \
+         `shard_unavailable` or `results_unavailable` is listed, keep the data directory, and copy it \
+         too. Otherwise start the node without it.";
+    CertificateUntrusted = "certificate_untrusted", Warning Condition,
+        "Copy the current ca.pem and identity.pem to every node, and have the relay operator run \
+         `asterism relay update` with the current gateways.json, and copy each relay's files. Restart \
+         nothing until then: established connections work, but new ones fail.";
     OpenFileLimit = "open_file_limit", Warning Condition,
         "Raise the node's hard open-file limit (LimitNOFILE, `ulimit -Hn`, or the system's \
          fs.file-max), and restart it with its data directory. The disk needs no replacement.";
@@ -229,7 +237,7 @@ define_codes! {
         "Have the relay operator run `asterism relay set-zones`, and restart each relay in turn.";
     CollectorUnused = "collector_unused", Info Condition,
         "Send the file of `asterism relay export` to the relay operator, who applies it with \
-         `asterism relay update` and restarts each relay.";
+         `asterism relay update` and copies each relay's files.";
     MetricExpiring = "metric_expiring", Info Condition,
         "An expired metric is retired for good. To keep one, postpone or remove its `expires` with \
          `asterism metrics apply`. `asterism metrics list` shows the dates and owners.";

@@ -145,6 +145,7 @@ impl Metadata {
         }
         let record = self.get_member_mut(node)?;
         let holds_replicas = record.member.is_storage && record.disk_id.is_some();
+        let is_counted = record.member.is_storage && !record.is_draining;
         record.is_draining = true;
         let required_count = self.get_required_node_count();
         let remaining_count = self.count_started_storage_nodes();
@@ -152,6 +153,18 @@ impl Metadata {
             return Err(format!(
                 "removing node {node} leaves {remaining_count} storage nodes, expected at least \
                  {required_count}; add and start its replacement first"
+            ));
+        }
+        // A factor can be raised before the added nodes start, and must not outlast them.
+        let member_count = self.iterate_storage_nodes().count();
+        if self.supports_v6()
+            && is_counted
+            && required_count > MIN_REPLICATED_NODE_COUNT.into()
+            && member_count < required_count
+        {
+            return Err(format!(
+                "removing node {node} leaves {member_count} storage nodes, expected at least the \
+                 replication factor {required_count}; lower it or add the node's replacement first"
             ));
         }
         Ok(())

@@ -2,6 +2,7 @@
 
 mod access;
 mod archive;
+mod archive_location;
 mod comparison;
 mod export;
 mod figures;

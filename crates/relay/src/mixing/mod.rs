@@ -40,6 +40,8 @@ pub(crate) struct Mixing {
     committed_state: Mutex<Option<(u64, bool)>>,
     zone: String,
     has_certificate_expired: AtomicBool,
+    /// A server with which a new handshake has failed, and why.
+    untrusted_server: Mutex<Option<String>>,
 }
 
 impl Mixing {
@@ -70,6 +72,7 @@ impl Mixing {
             committed_state: Mutex::default(),
             zone: config.zone,
             has_certificate_expired: AtomicBool::default(),
+            untrusted_server: Mutex::default(),
         })
     }
 

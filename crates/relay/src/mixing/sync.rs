@@ -107,7 +107,9 @@ impl Mixing {
     }
 
     fn build_sync(&self, status: &SpoolStatus, times: &mut ConditionTimes) -> RelaySync {
-        let fault = self.check_certificate().and(self.check_health()).err();
+        let fault = (self.check_certificate().and(self.check_health()))
+            .and(self.check_server_certificates())
+            .err();
         // Clients can upload, so `/healthz` ignores this. But a close may wait for it.
         let fault = fault.or_else(|| {
             (!status.is_verified)

@@ -118,9 +118,15 @@ pub(crate) fn list_relay_causes(
 
 fn list_faults(RelayStatus { report, spool, .. }: &RelayStatus) -> impl Iterator<Item = Cause> {
     let usage_percent = report.spool_usage_percent;
+    let is_untrusted = (report.fault.as_ref()).is_some_and(|fault| {
+        fault.starts_with(asterism_cluster_api::RelayReport::UNTRUSTED_CERTIFICATE_PREFIX)
+    });
     let faults = [
         (
-            CauseCode::RelayUnhealthy,
+            match is_untrusted {
+                true => CauseCode::CertificateUntrusted,
+                false => CauseCode::RelayUnhealthy,
+            },
             (report.fault.as_ref()).map(|fault| format!("is unhealthy: {fault}")),
         ),
         (
