@@ -55,6 +55,8 @@ pub struct Archive {
     lister: Option<BucketLister>,
     format: ExportFormat,
     scan_pool: ScanPool,
+    /// Whether [`Self::store_epoch`] reads each archived file, instead of checking only its size.
+    pub verifies_content: bool,
 }
 
 /// What a directory of the archive holds, relative to the cluster's results of an epoch.
@@ -62,8 +64,8 @@ enum DirectoryState {
     NoManifest,
     /// It has the same results, in files that are damaged, have outdated labels or lack unhidden rows.
     Outdated {
-        /// Whether a file may have a row that is hidden now, so that a new file would lack it.
-        has_hidden_rows: bool,
+        /// Whether a file may have a row that a new file would lack: a hidden one, or another cluster's.
+        has_other_rows: bool,
     },
     /// It has different results that are not larger, of another close or another cluster.
     Superseded,
@@ -100,6 +102,9 @@ struct Manifest {
 struct ArchivedFile {
     name: String,
     size_bytes: u64,
+    /// `None` if 0.4.0-dev or an earlier release wrote the file.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    sha256: Option<String>,
     metric: Metric,
     /// A file without rows has no other record of the metric's totals.
     reports: Option<MetricReports>,
@@ -130,6 +135,7 @@ impl Archive {
             lister,
             format: config.format,
             scan_pool: ScanPool::default(),
+            verifies_content: false,
         })
     }
 
@@ -163,7 +169,7 @@ impl Archive {
         let mut keeps_replaced = !matches!(
             state,
             DirectoryState::Outdated {
-                has_hidden_rows: false
+                has_other_rows: false
             }
         );
         match state {
@@ -202,11 +208,12 @@ impl Archive {
             let chunks =
                 start_export(&self.scan_pool, source, self.create_export_options()).await?;
             let content =
-                (self.store_object(directory, &name, chunks, keeps_replaced, None)).await?;
+                (self.store_object(directory, &name, chunks, keeps_replaced, &[])).await?;
             written.push((build_path(directory, &name), content));
             files.push(ArchivedFile {
                 name,
                 size_bytes: content.size_bytes,
+                sha256: Some(hex::encode(content.digest)),
                 metric,
                 reports,
                 hidden_row_digests,
@@ -278,7 +285,10 @@ impl Archive {
             "{path} has version {version}, expected {MANIFEST_VERSION}"
         );
         let manifest: Manifest = serde_json::from_slice(&bytes).with_context(describe_damage)?;
-        let damaged_path = self.find_damaged_file(directory, &manifest.files).await?;
+        let changed_path = self.find_changed_file(directory, &manifest.files).await?;
+        let has_changed_file = changed_path.is_some();
+        let damaged_path =
+            changed_path.or(self.find_damaged_file(directory, &manifest.files).await?);
         let mut archived = manifest.epoch;
         if archived.summary.is_incomplete {
             // Release 0.3.0 archived the counter of a stopped epoch instead of this sum.
@@ -303,7 +313,7 @@ impl Archive {
             return match damaged_path {
                 None => Ok(DirectoryState::HasOtherResults { includes_own }),
                 Some(damaged_path) => bail!(
-                    "{damaged_path} is missing or has another size, and the cluster has lost \
+                    "{damaged_path} is missing or has another size or content, and the cluster has lost \
                      results that {path} lists; restore the file, or move the epoch's files away \
                      to archive the remaining results"
                 ),
@@ -322,7 +332,9 @@ impl Archive {
         let has_current_labels = manifest.has_labels && (was_incomplete || !is_incomplete);
         match has_current_labels && damaged_path.is_none() && !lacks_unhidden_rows {
             true => Ok(DirectoryState::Current),
-            false => Ok(DirectoryState::Outdated { has_hidden_rows }),
+            false => Ok(DirectoryState::Outdated {
+                has_other_rows: has_hidden_rows || has_changed_file,
+            }),
         }
     }
 
@@ -385,6 +397,31 @@ impl Archive {
         Ok(None)
     }
 
+    /// Returns a file that has its listed size and other content, if [`Self::verifies_content`] is set.
+    async fn find_changed_file(
+        &self,
+        directory: &Path,
+        files: &[ArchivedFile],
+    ) -> Result<Option<Path>> {
+        for file in files.iter().filter(|_| self.verifies_content) {
+            let (path, Some(expected)) = (build_path(directory, &file.name), &file.sha256) else {
+                continue;
+            };
+            if self.find_size(&path).await? != Some(file.size_bytes) {
+                continue;
+            }
+            let chunks = match self.store.get(&path).await {
+                // S3 answers so for an offline storage class, which leaves only the size to check.
+                Err(object_store::Error::PermissionDenied { .. }) => continue,
+                result => result?.into_stream(),
+            };
+            if hex::encode(hash_chunks(chunks).await?.digest) != *expected {
+                return Ok(Some(path));
+            }
+        }
+        Ok(None)
+    }
+
     async fn hash_object(&self, path: &Path) -> Result<Content> {
         Ok(hash_chunks(self.store.get(path).await?.into_stream()).await?)
     }
@@ -399,21 +436,33 @@ impl Archive {
             stream::iter([serde_json::to_vec_pretty(manifest).map(Bytes::from)])
         };
         let chunks = encode_manifest(&manifest);
-        // A concurrent writer of release 0.3.0 omits only the digests.
+        // A concurrent writer of an earlier release omits the files' digests, and 0.3.0 also the results'.
+        manifest
+            .files
+            .iter_mut()
+            .for_each(|file| file.sha256 = None);
+        let mut equivalents = vec![hash_chunks(encode_manifest(&manifest)).await?];
         manifest.result_digests.clear();
-        let equivalent = Some(hash_chunks(encode_manifest(&manifest)).await?);
-        (self.store_object(directory, MANIFEST_NAME, chunks, keeps_replaced, equivalent)).await
+        equivalents.push(hash_chunks(encode_manifest(&manifest)).await?);
+        (self.store_object(
+            directory,
+            MANIFEST_NAME,
+            chunks,
+            keeps_replaced,
+            &equivalents,
+        ))
+        .await
     }
 
     /// With `keeps_replaced`, an existing object is copied first, unless it has the new content or
-    /// `equivalent`.
+    /// one of `equivalents`.
     async fn store_object<E: Into<anyhow::Error>>(
         &self,
         directory: &Path,
         name: &str,
         chunks: impl Stream<Item = Result<Bytes, E>> + Unpin,
         keeps_replaced: bool,
-        equivalent: Option<Content>,
+        equivalents: &[Content],
     ) -> Result<Content> {
         let path = &build_path(directory, name);
         let copy_replaced = |new| async move {
@@ -422,7 +471,7 @@ impl Archive {
             }
             let old = (self.hash_object(path).await)
                 .with_context(|| format!("{path} may have other results, but cannot be read"))?;
-            if old != new && Some(old) != equivalent {
+            if old != new && !equivalents.contains(&old) {
                 let name = format!("{}-{name}", hex::encode(&old.digest[..8]));
                 let copy_path = build_path(&build_path(directory, REPLACED_DIRECTORY), &name);
                 let chunks = self.store.get(path).await?.into_stream();
@@ -587,6 +636,7 @@ mod tests {
                 lister: None,
                 format: ExportFormat::Parquet,
                 scan_pool: ScanPool::default(),
+                verifies_content: false,
             };
             let (directory, store) = (Path::from("2"), &archive.store);
             let path = build_path(&directory, MANIFEST_NAME);

@@ -1,6 +1,6 @@
 //! Archives epochs when they close, and expires the results of old ones.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,6 +32,8 @@ const MAX_ATTEMPT_DURATION: Duration = Duration::from_secs(3600);
 const CAUSE_PROPAGATION_TIME: Duration = Duration::from_secs(3);
 /// An expiry that requires no archive stops archiving after this time. `epoch expire` waits for 120 s.
 const OPTIONAL_ARCHIVE_TIMEOUT: Duration = Duration::from_secs(90);
+/// A repeated expiry does not read an epoch's files again within this time, so that it can finish.
+const VERIFICATION_LIFETIME: Duration = Duration::from_secs(3600);
 const ARCHIVE_SERVICE: &str = "archive";
 
 /// What can change in a closed epoch: `is_incomplete`, `restored_shard_count`, and a hash of the hidden rows.
@@ -52,6 +54,8 @@ pub struct Retention {
 #[derive(Default)]
 struct Progress {
     archived: BTreeSet<(Epoch, ResultVersion)>,
+    /// The epochs that an expiry needs verified, with the time at which that has succeeded.
+    verification_times: BTreeMap<Epoch, Option<Instant>>,
     is_failing: bool,
     is_directory_unwritable: bool,
 }
@@ -356,6 +360,11 @@ impl Retention {
 
     /// If the repair fails, or its request is dropped, [`Self::apply_settings`] repeats it.
     async fn repair_epoch(&self, epoch: Epoch) -> Result<()> {
+        self.update_progress(|progress| {
+            let times = &mut progress.verification_times;
+            times.retain(|_, time| time.is_none_or(|time| time.elapsed() < VERIFICATION_LIFETIME));
+            times.entry(epoch).or_default();
+        });
         let guard = scopeguard::guard((), |()| {
             self.update_progress(|progress| progress.archived.retain(|&(other, _)| other != epoch));
             self.unfinished_repairs.notify_one();
@@ -371,13 +380,19 @@ impl Retention {
         };
         let source = EpochSource::open(&self.cluster, epoch)?;
         // Reopening reads rotated credentials.
-        let archive = Archive::open(config).await?;
+        let mut archive = Archive::open(config).await?;
+        archive.verifies_content =
+            self.progress.lock().verification_times.get(&epoch) == Some(&None);
         let store_epoch = async {
             archive.store_epoch(&source).await?;
             // The writes create the directory again if its mount has vanished meanwhile.
             check_location(config).await
         };
-        (store_epoch.await).with_context(|| format!("cannot archive epoch {epoch}"))
+        (store_epoch.await).with_context(|| format!("cannot archive epoch {epoch}"))?;
+        if archive.verifies_content {
+            (self.progress.lock().verification_times).insert(epoch, Some(Instant::now()));
+        }
+        Ok(())
     }
 }
 

@@ -120,6 +120,7 @@ pub async fn start_export(
     let output = ChunkWriter {
         buffer: Vec::new(),
         sender,
+        pool: pool.clone(),
     };
     let task = pool
         .spawn_scan(move || write_file(&source, &options, output))
@@ -264,6 +265,7 @@ fn name_attribute_columns(source: &MetricSource, columns: &[Column]) -> Vec<Stri
 struct ChunkWriter {
     buffer: Vec<u8>,
     sender: mpsc::Sender<Bytes>,
+    pool: ScanPool,
 }
 
 impl Write for ChunkWriter {
@@ -283,8 +285,14 @@ impl Write for ChunkWriter {
 
     fn flush(&mut self) -> io::Result<()> {
         let chunk = std::mem::take(&mut self.buffer).into();
-        self.sender
-            .blocking_send(chunk)
-            .map_err(|_| io::ErrorKind::BrokenPipe.into())
+        tokio::runtime::Handle::current().block_on(async {
+            tokio::select! {
+                biased;
+                result = self.sender.send(chunk) => result.map_err(|_| io::ErrorKind::BrokenPipe.into()),
+                () = self.pool.wait_for_eviction() => {
+                    Err(io::Error::other("its reader has stalled, and another export waits"))
+                }
+            }
+        })
     }
 }

@@ -179,6 +179,29 @@ async fn truncated_archive_file_is_rewritten_before_expiry() {
 }
 
 #[tokio::test]
+async fn file_that_another_cluster_has_written_after_the_manifest_is_replaced_before_expiry() {
+    let (directory, other_directory) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let fixture = start_with_shared_archive(directory.path(), 3, "x").await;
+    let other_fixture = start_with_shared_archive(other_directory.path(), 3, "y").await;
+    let [path, other_path] =
+        [&directory, &other_directory].map(|own| own.path().join("5/usage.parquet"));
+    for (fixture, path) in [(&fixture, &path), (&other_fixture, &other_path)] {
+        fixture.cluster.set_epoch_state(5, EpochState::Closed);
+        wait_until(async || path.with_file_name("manifest.json").exists()).await;
+        let gauge = "asterism_archive_pending_epochs 0";
+        wait_until(async || fixture.get_text("/metrics").await.contains(gauge)).await;
+    }
+    let expected = fs::read(&path).unwrap();
+    assert_eq!(fs::copy(other_path, &path).unwrap(), expected.len() as u64);
+    assert_eq!(expire_results(&fixture, 5).await.status(), 204);
+    assert!(fs::read(&path).unwrap() == expected);
+    assert_eq!(
+        Vec::from_iter(list_archived_values(directory.path())),
+        ["x", "y"]
+    );
+}
+
+#[tokio::test]
 async fn repair_that_an_expiry_has_not_finished_continues_without_it() {
     let fixture = start_with_archive(None).await;
     close_and_archive_epoch(&fixture, 5).await;
@@ -545,6 +568,7 @@ async fn archive_keeps_a_metric_that_the_cluster_has_lost_despite_equal_totals()
         let mut manifest = read_manifest(&directory);
         let entry = &mut manifest["files"][0];
         entry["size_bytes"] = file.len().into();
+        entry["sha256"] = read_manifest(&directory.join("../5"))["files"][0]["sha256"].take();
         match case {
             "lower totals" => entry["reports"]["accepted"] = 71.into(),
             "no totals" => entry["reports"] = Value::Null,

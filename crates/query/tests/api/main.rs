@@ -16,5 +16,6 @@ mod s3;
 mod scopes;
 mod series;
 mod sign_on;
+mod stalled_exports;
 mod values;
 mod versions;
