@@ -8,6 +8,10 @@ use crate::tuning::MIB;
 /// The tables get at least this much, so that a small budget does not spill each batch.
 const MIN_TABLE_BYTES: u64 = 8 * MIB;
 const MAX_BUFFER_BYTES: u64 = 256 * MIB;
+/// A job's thread has its own heap and buffers, which take about a quarter of this.
+const BYTES_PER_JOB: u64 = 32 * MIB;
+/// With the default number of shards, no job of one epoch waits for another.
+const MIN_JOB_COUNT: usize = 6;
 
 pub(crate) struct ResourceBudget {
     memory_bytes: u64,
@@ -19,11 +23,13 @@ pub(crate) struct ResourceBudget {
 /// of the budget, up to [`MAX_BUFFER_BYTES`], because they seldom reach their limits at once.
 #[derive(Clone, Copy)]
 pub(crate) enum MemoryUse {
-    /// What one shard has yet to apply or deliver.
+    /// What all shard replicas together have yet to apply or deliver.
+    NodeBacklog,
+    /// The largest part of [`Self::NodeBacklog`] for one replica.
     ShardBacklog,
-    /// The newest entries of one replica.
+    /// The newest entries of a replica with that part. A smaller part has a smaller cache.
     EntryCache,
-    /// The payloads whose echoes are still to come, of one peer and direction.
+    /// The payloads whose echoes are still to come, of one peer and direction. More than two peers share twice that.
     Echoes,
     /// The objects of the report log that a replay has read.
     Replay,
@@ -59,11 +65,17 @@ impl ResourceBudget {
 
     pub fn get_memory_limit_bytes(&self, memory_use: MemoryUse) -> u64 {
         let (divisor, min_bytes, max_bytes) = match memory_use {
+            MemoryUse::NodeBacklog => (4, 16 * MIB, 192 * MIB),
             MemoryUse::ShardBacklog | MemoryUse::Echoes => (16, 4 * MIB, 32 * MIB),
             MemoryUse::EntryCache => (32, 2 * MIB, 16 * MIB),
             MemoryUse::Replay => (8, 8 * MIB, u64::MAX),
         };
         (self.memory_bytes / divisor).clamp(min_bytes, max_bytes)
+    }
+
+    /// Returns how many shard replicas may run a job at once.
+    pub fn get_job_limit(&self) -> usize {
+        MIN_JOB_COUNT.max((self.memory_bytes / BYTES_PER_JOB) as usize)
     }
 }
 

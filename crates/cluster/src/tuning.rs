@@ -29,10 +29,12 @@ pub struct Tuning {
     pub checkpoint_interval_bytes: u64,
     /// A leader keeps this much log for a follower that is down or stuck, to avoid a snapshot.
     pub lagging_log_bytes: u64,
-    /// Each replica caches this much of its newest entries.
+    /// A replica with the largest credit caches this much of its newest entries.
     pub entry_cache_bytes: u64,
-    /// A shard's credit: its leader takes no reports while it has this much to apply or deliver.
+    /// A shard's largest credit: its leader takes no reports while it has this much to apply or deliver.
     pub backlog_limit_bytes: u64,
+    /// The credit that all shard replicas of a node share.
+    pub node_backlog_limit_bytes: u64,
     /// An intake is split among the shards if it has this much for each. A smaller part saves less
     /// than its own log entry costs.
     pub intake_part_bytes: u64,
@@ -48,6 +50,7 @@ impl Tuning {
         Self {
             entry_cache_bytes: budget.get_memory_limit_bytes(MemoryUse::EntryCache),
             backlog_limit_bytes: budget.get_memory_limit_bytes(MemoryUse::ShardBacklog),
+            node_backlog_limit_bytes: budget.get_memory_limit_bytes(MemoryUse::NodeBacklog),
             ..Self::default()
         }
     }
@@ -64,25 +67,9 @@ impl Tuning {
         3 * self.backlog_limit_bytes
     }
 
-    /// Returns the unacknowledged size that the channels of one shard share.
-    pub(crate) fn get_channel_window_bytes(&self) -> u64 {
-        self.backlog_limit_bytes / 2
-    }
-
     /// Replaces `intake_part_bytes` for a relay's batch, whose parts need no commit of their own.
     pub(crate) fn get_deferred_part_bytes(&self) -> u64 {
         self.intake_part_bytes / 8
-    }
-
-    /// Returns the backlog that amortizes the fixed cost of an exchange.
-    pub(crate) fn get_full_exchange_bytes(&self) -> u64 {
-        self.backlog_limit_bytes / 16
-    }
-
-    /// Returns the unapplied size at which a replica is too slow to lead. Intakes alone never leave
-    /// this much unapplied while the worker is idle.
-    pub(crate) fn get_apply_limit_bytes(&self) -> u64 {
-        self.backlog_limit_bytes / 4
     }
 
     /// Returns the size at which a Raft append takes no further entry.
@@ -104,6 +91,7 @@ impl Default for Tuning {
             lagging_log_bytes: 2048 * MIB,
             entry_cache_bytes: 16 * MIB,
             backlog_limit_bytes: 32 * MIB,
+            node_backlog_limit_bytes: 192 * MIB,
             intake_part_bytes: 16 << 10,
             transfer_chunk_bytes: 4 * MIB,
             scrub_interval_ms: 20_000,

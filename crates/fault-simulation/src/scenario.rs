@@ -149,6 +149,7 @@ impl Scenario {
                 transfer_chunk_bytes: 1 << rng.random_range(12..16),
                 intake_part_bytes: [0, 256, 16 << 10][(seed % 3) as usize],
                 scrub_interval_ms: 5000,
+                ..Tuning::default()
             },
             relays: None,
             has_report_log: true,

@@ -48,6 +48,14 @@ impl GroupLookup {
         self.extents.clear();
     }
 
+    pub fn get_memory_bytes(&self) -> usize {
+        (self
+            .extents
+            .iter()
+            .map(|extent| extent.cursor.get_memory_bytes()))
+        .sum()
+    }
+
     /// Returns the extents of `key`, oldest first.
     pub fn find_extents(&mut self, runs: &[Run], key: Key) -> Result<&[Extent]> {
         if self.key == Some(key) {

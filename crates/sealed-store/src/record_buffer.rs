@@ -29,6 +29,11 @@ impl RecordBuffer {
         })
     }
 
+    /// Returns the size of the allocations.
+    pub fn get_memory_bytes(&self) -> usize {
+        self.content.capacity() + self.record_sizes.capacity() * size_of::<usize>()
+    }
+
     /// Removes all records and keeps the allocation.
     pub fn clear(&mut self) {
         self.content.clear();

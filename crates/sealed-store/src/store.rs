@@ -74,6 +74,16 @@ impl SealedStore {
         Ok(store)
     }
 
+    /// Returns the size of the buffers of the group that was read last, which the store's account omits.
+    pub fn get_lookup_bytes(&self) -> usize {
+        self.lookup.get_memory_bytes()
+    }
+
+    /// Frees the buffers of [`Self::get_lookup_bytes`].
+    pub fn free_lookup(&mut self) {
+        self.lookup.invalidate();
+    }
+
     /// Starts loading the memory that [`Self::insert_layer`] needs. Call it a few inserts ahead.
     #[inline]
     pub fn prefetch_group(&self, group: GroupKey) {

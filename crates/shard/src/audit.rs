@@ -97,7 +97,7 @@ impl ShardAudit {
         rows.into_iter()
             .for_each(|row| add_reference(router.locate_row(row)));
         Self {
-            metrics: state.metrics.clone(),
+            metrics: state.metrics.to_vec(),
             committed_row_count: state.counters.row_count,
             referenced_row_counts,
             channels,

@@ -195,6 +195,14 @@ impl Channels {
             .sum()
     }
 
+    pub fn get_spare_bytes(&self) -> usize {
+        (self.peers.iter().map(|peer| peer.pending.get_spare_bytes())).sum()
+    }
+
+    pub fn free_spare_capacity(&mut self) {
+        (self.peers.iter_mut()).for_each(|peer| peer.pending.free_spare_capacity());
+    }
+
     pub fn get_outbox_bytes(&self) -> usize {
         self.peers.iter().map(|peer| peer.outbox_bytes).sum()
     }

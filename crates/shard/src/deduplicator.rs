@@ -36,6 +36,17 @@ impl Deduplicator {
         }
     }
 
+    pub fn get_spare_bytes(&self) -> usize {
+        self.entries.capacity() * size_of::<(u8, [u8; 12])>()
+            + self.is_new.capacity()
+            + self.increments.capacity() * size_of::<Increment>()
+    }
+
+    /// No command leaves data in the buffers that the next one needs.
+    pub fn free_spare_capacity(&mut self) {
+        (self.entries, self.is_new, self.increments) = Default::default();
+    }
+
     /// Sends each report of `payload` to the shard of its ID and withholds its unopened layer,
     /// unless the intake is closed.
     pub fn route_reports(&self, payload: &Bytes, state: &mut ShardState) {

@@ -35,6 +35,7 @@ mod row_page;
 mod rows;
 mod secrets;
 mod shard;
+mod shared_metrics;
 mod tally;
 #[cfg(feature = "testing")]
 mod testing;

@@ -44,15 +44,38 @@ impl Sections<Vec<u8>> {
 
     /// Removes all messages, and keeps at most `retained_bytes` of each section's allocation.
     pub fn clear(&mut self, retained_bytes: usize) {
-        for section in [
+        for section in self.list_sections_mut() {
+            section.clear();
+            section.shrink_to(retained_bytes);
+        }
+    }
+
+    /// Returns the capacity beyond what the growth of the sections needs.
+    pub fn get_spare_bytes(&self) -> usize {
+        [
+            &self.reports,
+            &self.dedup_results,
+            &self.layers,
+            &self.deltas,
+        ]
+        .map(|section| section.capacity().saturating_sub(2 * section.len()))
+        .iter()
+        .sum()
+    }
+
+    pub fn free_spare_capacity(&mut self) {
+        for section in self.list_sections_mut() {
+            section.shrink_to(2 * section.len());
+        }
+    }
+
+    fn list_sections_mut(&mut self) -> [&mut Vec<u8>; 4] {
+        [
             &mut self.reports,
             &mut self.dedup_results,
             &mut self.layers,
             &mut self.deltas,
-        ] {
-            section.clear();
-            section.shrink_to(retained_bytes);
-        }
+        ]
     }
 
     pub fn encode_payload(&self, barrier_round: u8) -> Bytes {

@@ -7,7 +7,9 @@ use std::fmt;
 use asterism_dedup::DedupIndex;
 use asterism_protocol::Metric;
 use asterism_sealed_store::SealedStore;
-use asterism_storage::{BlockWriter, FileId, FileSet, MemoryBudget, Result, StorageError};
+use asterism_storage::{
+    BlockWriter, FileId, FileSet, MemoryAccount, MemoryBudget, Result, StorageError,
+};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +22,7 @@ use crate::metric_counters::UncountedReports;
 use crate::result_file::write_result_file;
 use crate::routing::{Router, TagGroupId};
 use crate::rows::RowTable;
+use crate::shared_metrics::SharedMetrics;
 use crate::tally::{RetryQueue, RevealSchedule, SearchQueue, Tally};
 use crate::withheld_layers::{WithheldLayers, iterate_with_prefetch};
 use crate::{
@@ -29,6 +32,8 @@ use crate::{
 
 /// An `Intake` processes the reports that this shard owns itself once they reach this size.
 const MAX_LOCAL_INTAKE_BYTES: usize = 256 << 10;
+/// Idle shards keep their spare buffers, so those get only this part of an allowance.
+const SPARE_BUFFER_DIVISOR: usize = 4;
 
 /// One replica of one shard.
 ///
@@ -41,6 +46,8 @@ pub struct Shard {
     deduplicator: Deduplicator,
     tally: Tally,
     local_messages: Sections<Vec<u8>>,
+    /// The unused capacity of the buffers.
+    spare_buffers: MemoryAccount,
     /// By metric index, the counters that were read since the last command. Any number of reads
     /// between two commands therefore visit each row at most once.
     cached_counters: BTreeMap<u32, MetricCounters>,
@@ -49,7 +56,7 @@ pub struct Shard {
 /// The state that the stages share. Every checkpoint writes all of it.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ShardState {
-    pub metrics: Vec<Metric>,
+    pub metrics: SharedMetrics,
     pub counters: ShardCounters,
     /// It follows the root in a checkpoint, if the shard `has_metric_counters`.
     #[serde(skip)]
@@ -115,6 +122,7 @@ impl Shard {
             deduplicator: Deduplicator::new(dedup_index, router),
             tally: Tally::new(&identity, router, rows, sealed_store),
             local_messages: Sections::default(),
+            spare_buffers: budget.register_account(),
             cached_counters: BTreeMap::new(),
         })
     }
@@ -165,6 +173,26 @@ impl Shard {
     /// Returns the batches cut since the last call, or after `open` every unacknowledged batch.
     pub fn take_new_batches(&mut self) -> Vec<ChannelBatch> {
         self.state.channels.take_new_batches()
+    }
+
+    /// Frees the unused capacity of the buffers, unless the memory budget has room for it.
+    pub fn limit_spare_buffers(&mut self) {
+        let withheld_sizes =
+            (self.state.withheld_layers.iter()).map(WithheldLayers::get_spare_bytes);
+        let mut spare_bytes = withheld_sizes.sum::<usize>()
+            + self.state.channels.get_spare_bytes()
+            + self.local_messages.get_spare_bytes()
+            + self.deduplicator.get_spare_bytes()
+            + self.tally.get_spare_bytes();
+        if spare_bytes > self.spare_buffers.get_allowance_bytes() / SPARE_BUFFER_DIVISOR {
+            (self.state.withheld_layers.iter_mut()).for_each(WithheldLayers::free_spare_capacity);
+            self.state.channels.free_spare_capacity();
+            self.local_messages.free_spare_capacity();
+            self.deduplicator.free_spare_capacity();
+            self.tally.free_spare_capacity();
+            spare_bytes = 0;
+        }
+        self.spare_buffers.set_usage(spare_bytes);
     }
 
     /// Returns the shard's progress, in time proportional to the shard count.
@@ -313,7 +341,7 @@ impl Shard {
             Some(known_count) => self
                 .state
                 .metrics
-                .extend(metrics.into_iter().skip(known_count)),
+                .append_metrics(metrics.into_iter().skip(known_count)),
             None => self.count_malformed_command(),
         }
         (self.state.uncounted_reports).set_metric_count(self.state.metrics.len());
@@ -425,7 +453,7 @@ impl fmt::Debug for Shard {
 impl ShardState {
     fn new(identity: &ShardIdentity) -> Self {
         Self {
-            metrics: Vec::new(),
+            metrics: SharedMetrics::default(),
             counters: ShardCounters::default(),
             uncounted_reports: UncountedReports::default(),
             sealed_sizes_bytes: Vec::new(),

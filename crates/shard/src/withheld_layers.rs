@@ -42,6 +42,16 @@ impl WithheldLayers {
         Some(layer)
     }
 
+    /// Returns the capacity beyond what the growth of the queue needs.
+    pub fn get_spare_bytes(&self) -> usize {
+        (self.layers.capacity()).saturating_sub(2 * self.layers.len())
+            * size_of::<(ShardId, Bytes)>()
+    }
+
+    pub fn free_spare_capacity(&mut self) {
+        self.layers.shrink_to(2 * self.layers.len());
+    }
+
     /// Copies the layers, so that a few which wait for an unreachable shard do not keep whole log
     /// entries in memory.
     pub fn detach_from_entries(&mut self) {

@@ -219,8 +219,7 @@ impl IntakeRouter {
             .replicas
             .values()
             .filter(|replica| replica.is_leader());
-        self.is_credit_scarce = leaders
-            .any(|replica| replica.get_credit(&context.tuning).is_scarce)
+        self.is_credit_scarce = leaders.any(|replica| replica.get_credit().is_scarce)
             || (waiting.clone()).any(|task| task.last_failure == Unavailable::Overloaded);
         let stalled =
             waiting.find(|task| context.now_ms() >= task.start_ms + BACKPRESSURE_DELAY_MS);
@@ -330,7 +329,7 @@ impl IntakeRouter {
                 .range(LogId::Epoch(task.intake.epoch).groups())
                 .filter(|(_, replica)| replica.consensus.can_propose());
             let (available, overloaded): (Vec<_>, Vec<_>) =
-                local.partition(|(_, replica)| replica.has_intake_credit(&context.tuning));
+                local.partition(|(_, replica)| replica.has_intake_credit());
             if !available.is_empty() {
                 return Some((*available[offset % available.len()].0, context.node_id));
             }

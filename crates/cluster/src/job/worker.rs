@@ -241,6 +241,7 @@ impl Worker {
             Machine::Metadata(metadata) => output.metadata = metadata.clone(),
             Machine::Shard(identity, shard) => {
                 output.batches = shard.take_new_batches();
+                shard.limit_spare_buffers();
                 let sizes = (output.batches.iter()).map(|batch| batch.payload.len() as u64);
                 self.load.sent_bytes += sizes.sum::<u64>();
                 (output.progress, output.load) = (shard.get_progress(), self.load);

@@ -27,6 +27,8 @@ const MIN_PAYLOAD_BYTES: usize = 64;
 const RECEIVED_LIFETIME_MS: u64 = 2 * DEFERRAL_INTERVAL_MS;
 /// An append may wait in the queue of a slow link, where its repetition would cost the most.
 const SENT_LIFETIME_MS: u64 = 60_000;
+/// The queues of one direction together may have the size of this many full ones.
+const FULL_QUEUE_COUNT: usize = 2;
 
 /// The payloads whose echoes are still to come, by peer.
 pub(crate) struct EchoFilter {
@@ -115,10 +117,14 @@ impl EchoFilter {
         }
     }
 
+    /// Also removes the oldest payloads beyond a peer's part of the memory.
     pub fn remove_expired(&mut self, now_ms: u64) {
         for queues in [&mut self.sent, &mut self.received] {
+            let max_bytes = FULL_QUEUE_COUNT * self.max_queue_bytes / queues.len().max(1);
             queues.retain(|_, queue| {
-                while (queue.payloads.front()).is_some_and(|payload| now_ms >= payload.expiry_ms) {
+                while queue.size_bytes > max_bytes
+                    || (queue.payloads.front()).is_some_and(|payload| now_ms >= payload.expiry_ms)
+                {
                     queue.remove_payload(0);
                 }
                 !queue.payloads.is_empty()

@@ -178,7 +178,7 @@ impl Replica {
             disk.claim_checkpoint_space(size_bytes);
             self.apply_queue.checkpoint_claim_bytes = size_bytes;
         }
-        let has_full_job = self.has_committed_backlog(context, 0);
+        let has_full_job = self.has_committed_backlog(0);
         let apply_queue = &mut self.apply_queue;
         let first_index = apply_queue.dispatched_index + 1;
         let is_due = apply_queue.apply_trigger_index >= first_index
@@ -212,13 +212,22 @@ impl Replica {
         })
     }
 
+    /// Adapts the credit to the time that committed entries wait for the worker.
+    pub(super) fn measure_apply_delay(&mut self, context: &Context) {
+        let queue = &self.apply_queue;
+        let running_indexes = matches!(queue.worker, WorkerState::Running)
+            .then_some((queue.applied_index, queue.committed_index));
+        (self.backlog_limit).measure_delay(&context.tuning, running_indexes, context.tick_count);
+    }
+
     /// Returns whether the committed entries that are not applied have `min_bytes`, and fill a job.
-    pub(super) fn has_committed_backlog(&self, context: &Context, min_bytes: u64) -> bool {
+    pub(super) fn has_committed_backlog(&self, min_bytes: u64) -> bool {
         let store = self.consensus.raft.log();
         let committed_bytes = store
             .get_bytes_after(self.apply_queue.applied_index)
             .saturating_sub(store.get_bytes_after(self.apply_queue.committed_index));
-        committed_bytes >= min_bytes.max(MAX_JOB_BYTES.min(context.tuning.get_apply_limit_bytes()))
+        committed_bytes
+            >= min_bytes.max(MAX_JOB_BYTES.min(self.backlog_limit.get_apply_limit_bytes()))
     }
 
     /// Returns the size of the entries that were applied since the checkpoint.
@@ -358,6 +367,7 @@ impl Replica {
             .consensus
             .get_lowest_matched_index()
             .unwrap_or(u64::MAX);
+        let cache_bytes = self.get_entry_cache_bytes(&context.tuning);
         let mut index = self.consensus.raft.first_index() - 1;
         let store = self.consensus.raft.log_mut();
         while index < self.checkpoint.index.min(pinned_index)
@@ -380,7 +390,7 @@ impl Replica {
         if matched_index >= self.apply_queue.applied_index {
             store.clear_fetched();
         }
-        store.evict_entries(persisted_index, context.tuning.entry_cache_bytes);
+        store.evict_entries(persisted_index, cache_bytes);
         store.evict_entries(matched_index.min(self.apply_queue.applied_index), 0);
     }
 }

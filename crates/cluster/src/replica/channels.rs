@@ -273,6 +273,7 @@ impl Channels {
         context: &mut Context,
         consensus: &Consensus,
         progress: &ShardProgress,
+        total_window_bytes: usize,
         find_leader: impl Fn(RaftGroupId) -> Option<NodeId>,
     ) {
         let RaftGroupId::Shard(epoch, shard) = consensus.group else {
@@ -288,7 +289,6 @@ impl Channels {
         let Self {
             outboxes, inboxes, ..
         } = self;
-        let total_window_bytes = context.tuning.get_channel_window_bytes() as usize;
         let shard_count = outboxes.len();
         let (metric_count, position) = (progress.metric_count, self.applied_position);
         for (index, (outbox, inbox)) in outboxes.iter_mut().zip(inboxes).enumerate() {
@@ -370,7 +370,7 @@ impl Replica {
         }
         if (self.channels.schedule).is_due(context.now_ms(), urgency, context.tick_count) {
             self.propose_deferred_intakes(context);
-            while self.get_credit(&context.tuning).permits_delivery
+            while self.get_credit().permits_delivery
                 && self
                     .channels
                     .propose_exchange(
@@ -393,7 +393,7 @@ impl Replica {
             .map(|batch| batch.payload.len() as u64);
         let queued_bytes = sizes.sum::<u64>() + self.deferred_intakes.size_bytes();
         let pending_bytes = self.get_backlog_bytes() + queued_bytes;
-        let full_bytes = context.tuning.get_full_exchange_bytes();
+        let full_bytes = self.backlog_limit.get_full_exchange_bytes();
         // The backlog holds the output of several exchanges, so longer intervals enlarge it.
         let max_pending_bytes = match self.channels.schedule.has_token(context.now_ms()) {
             true => full_bytes,

@@ -1,12 +1,13 @@
 //! What a shard's leader may append. See "Flow control" in `docs/architecture.md`.
 
+use super::backlog_limit::BacklogLimit;
 use crate::log::RaftLog;
-use crate::tuning::Tuning;
 
 /// The state of a leader's credit.
 pub(crate) struct Credit {
     pub permits_intake: bool,
-    /// Deliveries may overdraw the credit, so the backlog drains before new reports enter.
+    /// Deliveries may overdraw the credit, so the backlog drains before new reports enter. They wait for
+    /// a delayed worker whatever their size, because each exchange also starts reveals.
     pub permits_delivery: bool,
     /// True once half of the credit is used.
     pub is_scarce: bool,
@@ -28,20 +29,21 @@ struct Bucket {
 impl Credit {
     /// `pending_bytes` is the backlog of the applied entries.
     pub(super) fn new(
-        tuning: &Tuning,
+        limit: &BacklogLimit,
         unapplied_bytes: u64,
         pending_bytes: u64,
         throttle: &Throttle,
         log: &RaftLog,
     ) -> Self {
-        let (used_bytes, limit_bytes) =
-            (unapplied_bytes + pending_bytes, tuning.backlog_limit_bytes);
+        let (used_bytes, limit_bytes) = (unapplied_bytes + pending_bytes, limit.get_limit_bytes());
         let (balance_bytes, burst_bytes) = throttle.0.as_ref().map_or((0, 0), |bucket| {
             (bucket.get_balance_bytes(log), bucket.rate_bytes_per_s)
         });
         Self {
             permits_intake: used_bytes < limit_bytes && balance_bytes >= 0,
-            permits_delivery: unapplied_bytes < 2 * limit_bytes && balance_bytes >= -burst_bytes,
+            permits_delivery: unapplied_bytes < 2 * limit_bytes
+                && !limit.is_delayed()
+                && balance_bytes >= -burst_bytes,
             is_scarce: used_bytes >= limit_bytes / 2 || balance_bytes < burst_bytes / 2,
         }
     }

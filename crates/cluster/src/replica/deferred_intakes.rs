@@ -65,7 +65,7 @@ impl Replica {
         }
         if !is_deferrable
             || self.get_exchange_urgency(context) == Urgency::High
-            || !self.has_intake_credit(&context.tuning)
+            || !self.has_intake_credit()
             || !self.consensus.can_propose()
         {
             self.propose_key_positions(&key_positions)?;

@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use asterism_cluster_api::NodeId;
 use raft::eraftpb::ConfChangeType;
 
+use super::backlog_limit::BacklogLimit;
 use super::consensus::Consensus;
 use crate::context::Context;
 use crate::ids::ReplicaId;
@@ -54,12 +55,11 @@ impl Membership {
     }
 
     /// `known_leader` is the group's leader by the pings of other nodes. `may_lead` is false
-    /// while this node starts or stops.
+    /// while this node starts or stops, or the replica applies its log too slowly.
     pub fn tick_follower(
         &mut self,
         context: &mut Context,
         consensus: &mut Consensus,
-        applied_index: u64,
         placement: Option<&Placement>,
         known_leader: Option<NodeId>,
         may_lead: bool,
@@ -87,8 +87,6 @@ impl Membership {
         } else if may_lead
             && !consensus.is_stalled
             && consensus.is_caught_up()
-            && consensus.raft.log().get_bytes_after(applied_index)
-                < context.tuning.get_apply_limit_bytes()
             && self
                 .leadership_interval
                 .poll_due(now_ms, LEADERSHIP_REQUEST_INTERVAL_MS)
@@ -212,6 +210,7 @@ impl Membership {
         context: &Context,
         consensus: &mut Consensus,
         applied_index: u64,
+        limit: &BacklogLimit,
         get_progress: impl Fn(NodeId) -> Option<ReplicaProgress>,
     ) {
         let (now_ms, unapplied_bytes) = (
@@ -219,7 +218,7 @@ impl Membership {
             consensus.raft.log().get_bytes_after(applied_index),
         );
         let is_faster = |&voter: &ReplicaId| {
-            unapplied_bytes >= context.tuning.get_apply_limit_bytes()
+            limit.is_slow(unapplied_bytes)
                 && get_progress(voter.node()).is_some_and(|progress| {
                     progress.index > applied_index && progress.unapplied_bytes < unapplied_bytes / 2
                 })

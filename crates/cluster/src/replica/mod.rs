@@ -5,6 +5,7 @@
 //! state machine. So a reveal, spill or checkpoint never delays an acknowledgement.
 
 mod apply;
+mod backlog_limit;
 mod catch_up;
 mod channel_ends;
 mod channels;
@@ -30,6 +31,7 @@ use asterism_cluster_api::NodeId;
 use asterism_shard::{ShardIdentity, ShardProgress};
 use asterism_storage::{FileSet, Result, StorageError};
 
+use backlog_limit::BacklogLimit;
 use consensus::Decision;
 use credit::{Credit, Throttle};
 pub(crate) use deferred_intakes::IntakeRequest;
@@ -68,6 +70,7 @@ pub(crate) struct Replica {
     rate_meter: catch_up::RateMeter,
     stall: stall::StallDetector,
     throttle: Throttle,
+    backlog_limit: BacklogLimit,
     /// Present while the replica is withdrawn from its group for a recovery.
     recovery: Option<recovery::Recovery>,
     pub membership: membership::Membership,
@@ -125,6 +128,7 @@ impl Replica {
             rate_meter: Default::default(),
             stall: Default::default(),
             throttle: Throttle::default(),
+            backlog_limit: BacklogLimit::new(tuning),
             recovery: None,
             membership: Default::default(),
             progress: ShardProgress::default(),
@@ -310,10 +314,31 @@ impl Replica {
         self.get_unapplied_bytes() + self.progress.backlog_bytes
     }
 
-    pub fn get_credit(&self, tuning: &Tuning) -> Credit {
-        let (unapplied_bytes, log) = (self.get_unapplied_bytes(), self.consensus.raft.log());
+    /// Returns the part of the backlog that is in memory.
+    fn get_resident_bytes(&self, tuning: &Tuning) -> u64 {
+        self.get_unapplied_bytes()
+            .min(self.get_entry_cache_bytes(tuning))
+            + self.progress.backlog_bytes
+    }
+
+    fn get_entry_cache_bytes(&self, tuning: &Tuning) -> u64 {
+        // A small credit can be cached whole, with the deliveries that overdraw it.
+        let max_bytes = tuning.entry_cache_bytes;
+        max_bytes.min(self.backlog_limit.scale_buffer(tuning, 4 * max_bytes))
+    }
+
+    pub fn get_credit(&self) -> Credit {
+        // A burst of requests is proposed before the log gets any of them.
+        let unapplied_bytes = self.get_unapplied_bytes() + self.consensus.raft.get_unlogged_bytes();
+        let log = self.consensus.raft.log();
         let pending_bytes = self.progress.backlog_bytes;
-        Credit::new(tuning, unapplied_bytes, pending_bytes, &self.throttle, log)
+        Credit::new(
+            &self.backlog_limit,
+            unapplied_bytes,
+            pending_bytes,
+            &self.throttle,
+            log,
+        )
     }
 
     fn get_unapplied_bytes(&self) -> u64 {

@@ -39,7 +39,7 @@ impl Replica {
         metrics: &[Metric],
         input: ReplayInput,
     ) -> Result<(), Unavailable> {
-        if !input.is_urgent && self.get_credit(&context.tuning).is_scarce {
+        if !input.is_urgent && self.get_credit().is_scarce {
             return Err(Unavailable::Overloaded);
         }
         self.propose_key_positions(&input.key_positions)?;

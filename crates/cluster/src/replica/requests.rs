@@ -16,7 +16,6 @@ use crate::log::EntryKind;
 use crate::message::{Caller, Response};
 use crate::metadata::Change;
 use crate::stored::encode_replicated;
-use crate::tuning::Tuning;
 
 const MAX_PENDING_READ_COUNT: usize = 4096;
 
@@ -48,7 +47,7 @@ impl Replica {
             context.send_response(caller, Response::IntakeClosed);
             return Ok(());
         }
-        if !self.has_intake_credit(&context.tuning) {
+        if !self.has_intake_credit() {
             return Err(Unavailable::Overloaded);
         }
         self.channels
@@ -64,8 +63,8 @@ impl Replica {
         Ok(())
     }
 
-    pub fn has_intake_credit(&self, tuning: &Tuning) -> bool {
-        self.get_credit(tuning).permits_intake
+    pub fn has_intake_credit(&self) -> bool {
+        self.get_credit().permits_intake
     }
 
     /// Proposes metadata changes. `caller` is answered when they are applied.

@@ -64,6 +64,7 @@ impl Driver {
         report_log: Option<Arc<dyn Store>>,
         options: TransportOptions,
         gauges: SharedGauges,
+        shard_job_limit: usize,
     ) -> Result<(Self, ClusterHandle), NodeError> {
         let (event_sender, events) = mpsc::channel(EVENT_QUEUE_LENGTH);
         let (input_sender, inputs) = mpsc::unbounded_channel();
@@ -78,7 +79,7 @@ impl Driver {
             events,
             inputs,
             disk,
-            jobs: JobThreads::new(),
+            jobs: JobThreads::new(shard_job_limit),
             completions: input_sender,
             store: store.transpose().map_err(NodeError::Thread)?,
             watchdog: Watchdog::start(view.clone(), backpressure.clone())

@@ -69,9 +69,10 @@ pub fn start_node(
     shutdown: CancellationToken,
 ) -> Result<RunningNode, NodeError> {
     let disk = open_disk(data_directory)?;
+    let budget = ResourceBudget::new(&config);
     let options = NodeOptions {
         node_id: NodeId(transport.node_id),
-        tuning: Tuning::for_budget(&ResourceBudget::new(&config)),
+        tuning: Tuning::for_budget(&budget),
         config,
         disk: disk.clone(),
         has_report_log: report_log.is_some(),
@@ -93,6 +94,7 @@ pub fn start_node(
                 report_log,
                 transport,
                 gauges,
+                budget.get_job_limit(),
             ))?;
             Ok((runtime, driver, handle))
         };

@@ -22,6 +22,7 @@ mod lost_history;
 mod node_health;
 mod old_disks;
 mod open_files;
+mod overload;
 mod placement;
 mod public_keys;
 mod rebuild_space;

@@ -95,6 +95,16 @@ impl Tally {
         }
     }
 
+    pub fn get_spare_bytes(&self) -> usize {
+        self.stored_records.get_memory_bytes() + self.store.get_lookup_bytes()
+    }
+
+    /// Each step of a reveal reads its records again.
+    pub fn free_spare_capacity(&mut self) {
+        self.stored_records = RecordBuffer::default();
+        self.store.free_lookup();
+    }
+
     /// Counts or stores each layer message of `sections`.
     pub fn process_layers<'a>(
         &mut self,

@@ -8,12 +8,13 @@ use bytes::Bytes;
 use super::Consensus;
 use crate::context::Context;
 use crate::job::{EntryFetch, Task};
+use crate::replica::backlog_limit::BacklogLimit;
 use crate::tuning::MIB;
 
 const FETCH_BYTES: u64 = 4 * MIB;
 
 impl Consensus {
-    pub fn poll_fetch(&mut self, context: &mut Context) {
+    pub fn poll_fetch(&mut self, context: &mut Context, limit: &BacklogLimit) {
         let store = self.raft.log();
         if self.is_fetching {
             return;
@@ -21,8 +22,9 @@ impl Consensus {
         let Some((first_index, token)) = store.take_fetch_request() else {
             return;
         };
+        let max_bytes = limit.scale_buffer(&context.tuning, FETCH_BYTES);
         let entries: Vec<_> = store
-            .iterate_entries(first_index..u64::MAX, FETCH_BYTES)
+            .iterate_entries(first_index..u64::MAX, max_bytes)
             .cloned()
             .collect();
         let fetch = EntryFetch {

@@ -34,11 +34,14 @@ impl ReplicaSet {
                 replica.update_activity(log.is_writable(now_ms), is_paused);
                 has_leadership_changed |= replica.poll_consensus(context, log);
                 replica.poll_worker(context, log, disk);
-                replica.consensus.poll_fetch(context);
+                replica
+                    .consensus
+                    .poll_fetch(context, &replica.backlog_limit);
                 replica.channels.poll_messages(
                     context,
                     &replica.consensus,
                     &replica.progress,
+                    replica.backlog_limit.get_channel_window_bytes() as usize,
                     |group| peers.find_leader(group, now_ms),
                 );
             }
@@ -86,7 +89,9 @@ impl ReplicaSet {
         peers: &mut PeerTable,
         disk: &mut DiskMonitor,
     ) {
-        for group in self.tick_activity(context, sync, peers) {
+        let groups = self.tick_activity(context, sync, peers);
+        self.divide_backlog_limit(&context.tuning);
+        for group in groups {
             self.tick_catch_up(context, peers, group);
             let get_progress = |node| peers.get_replica_progress(node, group, context.now_ms());
             if (self.get_mut(&group))
@@ -158,13 +163,13 @@ impl ReplicaSet {
             let known_leader = peers.find_leader(group, context.now_ms());
             let may_lead = sync.is_ready()
                 && !context.is_stopping
+                && !(replica.backlog_limit).is_slow(replica.get_unapplied_bytes())
                 && (!needs_store || context.store_calls.access.may_request_leadership())
                 && peers.may_request_leadership(context.now_ms());
             replica.throttle = Default::default();
             replica.membership.tick_follower(
                 context,
                 &mut replica.consensus,
-                replica.apply_queue.applied_index,
                 placement,
                 known_leader,
                 may_lead,
@@ -219,6 +224,9 @@ impl ReplicaSet {
             replica.apply_queue.applied_index,
             now_ms,
         );
+        if group != RaftGroupId::Metadata {
+            replica.measure_apply_delay(context);
+        }
         if replica.is_leader() && group != RaftGroupId::Metadata {
             let get_progress = |node| peers.get_replica_progress(node, group, now_ms);
             // One shard can get all the bandwidth of a node that is below the floor.
@@ -231,6 +239,7 @@ impl ReplicaSet {
                 context,
                 &mut replica.consensus,
                 replica.apply_queue.applied_index,
+                &replica.backlog_limit,
                 get_progress,
             );
         }

@@ -1,11 +1,13 @@
 //! The replicas on this node and their shared logs.
 //!
 //! `lifecycle` creates and removes them, `driver` runs them, `activity` skips the idle ones,
-//! `space` relates them to the free disk space, and `reclaim` replaces paused ones that fill it.
+//! `memory` divides the credit among them, `space` relates them to the free disk space, and
+//! `reclaim` replaces paused ones that fill it.
 
 mod activity;
 mod driver;
 mod lifecycle;
+mod memory;
 mod reclaim;
 mod space;
 

@@ -129,7 +129,7 @@ impl ReplicaSet {
         (!disk.is_low() || disk.is_cluster_full())
             && !disk.awaits_freed_space(context.now_ms())
             && self.select_early_checkpoint(disk, group.log_id()).is_none()
-            && !replica.has_committed_backlog(context, disk.get_backlog_limit_bytes() / shard_count)
+            && !replica.has_committed_backlog(disk.get_backlog_limit_bytes() / shard_count)
     }
 
     /// Checks that the disks have space for the backlog of `group`. Each shard has an equal part,
