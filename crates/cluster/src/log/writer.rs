@@ -1,5 +1,6 @@
 //! The blocking half of a log: writes, fsyncs and segment removal.
 
+use std::cell::RefCell;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -20,6 +21,11 @@ const PREALLOCATION_DIVISOR: u64 = 4;
 /// Preallocation writes each block twice, so it must spare at least this many metadata updates.
 const MIN_WRITES_PER_PREALLOCATION: u64 = 8;
 
+thread_local! {
+    /// Not per log, because most open epochs are idle.
+    static WRITE_BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+}
+
 /// Consecutive bytes of one segment.
 pub(super) struct Extent {
     pub segment: Arc<Segment>,
@@ -35,7 +41,6 @@ pub(super) struct LogWriter {
     /// The offset in the open segment at which its preallocated zeros end.
     preallocated_offset: u64,
     marker: Option<Arc<dyn File>>,
-    buffer: Vec<u8>,
     has_progress: Arc<AtomicBool>,
 }
 
@@ -46,7 +51,6 @@ impl LogWriter {
             current: None,
             preallocated_offset: 0,
             marker: None,
-            buffer: Vec::new(),
             has_progress,
         }
     }
@@ -68,8 +72,7 @@ impl LogWriter {
                 file
             }
         };
-        self.write_chunks(&*file, offset, &extent.chunks)
-            .with_path(&segment.path)?;
+        write_chunks(&*file, offset, &extent.chunks).with_path(&segment.path)?;
         self.preallocate_blocks(&*file, extent);
         file.sync().with_path(&segment.path)?;
         self.report_progress();
@@ -141,39 +144,8 @@ impl LogWriter {
             let zeros =
                 vec![Bytes::from_static(&[0; BLOCK_BYTES]); size_bytes as usize / BLOCK_BYTES];
             // No record depends on these blocks, so a full disk must not fail `extent`.
-            let _ = self.write_chunks(file, end_offset, &zeros);
+            let _ = write_chunks(file, end_offset, &zeros);
         }
-    }
-
-    fn write_chunks(
-        &mut self,
-        file: &dyn File,
-        mut offset: u64,
-        chunks: &[Bytes],
-    ) -> std::io::Result<()> {
-        let capacity = chunks
-            .iter()
-            .map(Bytes::len)
-            .sum::<usize>()
-            .min(BUFFER_BYTES);
-        // One allocation of the final size, whose pages are touched only as they are needed.
-        self.buffer
-            .reserve_exact(BUFFER_BYTES + BLOCK_BYTES - self.buffer.len());
-        self.buffer
-            .resize(self.buffer.len().max(capacity + BLOCK_BYTES), 0);
-        let start = self.buffer.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
-        let buffer = &mut self.buffer[start..start + capacity];
-        let mut filled = 0;
-        for mut chunk in chunks.iter().map(|chunk| &chunk[..]) {
-            while !chunk.is_empty() {
-                if filled == capacity {
-                    file.write_at(offset, buffer)?;
-                    (offset, filled) = (offset + capacity as u64, 0);
-                }
-                filled += std::io::Read::read(&mut chunk, &mut buffer[filled..])?;
-            }
-        }
-        file.write_at(offset, &buffer[..filled])
     }
 
     /// Never truncates a valid marker, because a crash would then lose its position.
@@ -187,4 +159,30 @@ impl LogWriter {
         self.report_progress();
         Ok(marker)
     }
+}
+
+fn write_chunks(file: &dyn File, mut offset: u64, chunks: &[Bytes]) -> std::io::Result<()> {
+    let capacity = chunks
+        .iter()
+        .map(Bytes::len)
+        .sum::<usize>()
+        .min(BUFFER_BYTES);
+    WRITE_BUFFER.with_borrow_mut(|buffer| {
+        // One allocation of the final size, whose pages are touched only as they are needed.
+        buffer.reserve_exact(BUFFER_BYTES + BLOCK_BYTES - buffer.len());
+        buffer.resize(buffer.len().max(capacity + BLOCK_BYTES), 0);
+        let start = buffer.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
+        let buffer = &mut buffer[start..start + capacity];
+        let mut filled = 0;
+        for mut chunk in chunks.iter().map(|chunk| &chunk[..]) {
+            while !chunk.is_empty() {
+                if filled == capacity {
+                    file.write_at(offset, buffer)?;
+                    (offset, filled) = (offset + capacity as u64, 0);
+                }
+                filled += std::io::Read::read(&mut chunk, &mut buffer[filled..])?;
+            }
+        }
+        file.write_at(offset, &buffer[..filled])
+    })
 }
