@@ -47,3 +47,20 @@ def test_nodes_start_and_count_with_over_64_mib_of_metadata(create_deployment: D
     deployment.recover_from_empty_disks()
     deployment.wait_for_counts({"common": 60})
     cluster.check_no_crash()
+
+
+def test_shard_replicas_follow_the_memory_budget(create_deployment: DeploymentFactory) -> None:
+    """The limit is 4 times the budget, and 2.5 MiB per replica. Needs 8 GiB of disk space."""
+    budget_mib, shard_count = 256, 96
+    deployment = create_deployment(
+        f"--set=cluster.memory_budget_mib={budget_mib} --shard-count={shard_count}"
+    )
+    deployment.start_servers()
+    path = deployment.directory / "workload.toml"
+    path.write_text(deployment.cluster.run_command("simulate", "--workload=singletons", "--print-metrics"))
+    deployment.cluster.run_command("metrics", "apply", str(path))
+    options = "--workload=singletons --reports=2000000 --batch-size=500 --randomness=keyed-hash --threads=2"
+    deployment.cluster.run_command("simulate", *options.split())
+    peak_mib = max(node.measure_resources()["peak_rss_mib"] for node in deployment.nodes.values())
+    limit_mib = 4 * budget_mib + 2.5 * shard_count
+    check_promise(peak_mib <= limit_mib, f"the peak RSS is {peak_mib} MiB, expected at most {limit_mib}")
