@@ -329,7 +329,7 @@ impl Replica {
 
     pub fn get_credit(&self) -> Credit {
         // A burst of requests is proposed before the log gets any of them.
-        let unapplied_bytes = self.get_unapplied_bytes() + self.consensus.raft.get_unlogged_bytes();
+        let unapplied_bytes = self.get_unapplied_bytes() + self.consensus.raft.get_proposed_bytes();
         let log = self.consensus.raft.log();
         let pending_bytes = self.progress.backlog_bytes;
         Credit::new(

@@ -353,11 +353,6 @@ impl RaftGroup {
         self.node.raft.raft_log.last_index()
     }
 
-    /// Returns the size of the proposed entries that [`Self::log`] gets at the next poll.
-    pub fn get_unlogged_bytes(&self) -> u64 {
-        self.node.raft.raft_log.unstable.entries_size as u64
-    }
-
     pub fn commit_index(&self) -> u64 {
         self.node.raft.raft_log.committed
     }
