@@ -2,7 +2,9 @@
 
 use std::net::SocketAddr;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use asterism_cluster::read_recovery_public_key;
+use asterism_envelope::EnvelopeKey;
 use asterism_report_log::{ReportLogConfig, S3Config};
 use clap::Subcommand;
 
@@ -11,12 +13,14 @@ use crate::config::Config;
 use crate::files::write_private_file;
 use crate::input::read_toml;
 use crate::setup::recovery_key::{install_recovery_key, read_recovery_key};
-use crate::setup::{BucketOptions, LogLocation, layout, set_config_section};
+use crate::setup::{BucketOptions, LogLocation, finish_log_move, layout, set_config_section};
 use crate::terminal::print_line;
 
 #[derive(Subcommand)]
 pub enum Arguments {
     /// Write the `report_log` section to every node's config.toml, and create the recovery key if there is none.
+    ///
+    /// If URL has a complete copy of the nodes' log, this deletes the log at its former location.
     Set {
         #[command(flatten)]
         cluster: DirectoryArgument,
@@ -85,12 +89,19 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     };
     let must_be_unused = is_first_store && !is_own_store || is_replaced && replace_lost;
     location.check_store(must_be_unused).await?;
-    ensure!(
-        !is_replaced || replace_lost,
-        "the nodes have another report log, and a new one would lack their epochs; to move it, stop \
-         the nodes, copy the objects, and edit [report_log] in each config.toml; if it is lost for \
-         good, add --replace-lost"
-    );
+    let is_moved = is_replaced && !replace_lost;
+    if is_moved {
+        let mut new_config = location.to_operator_config();
+        if new_config == ReportLogConfig::default() {
+            new_config.directory = Some(directory.join(layout::REPORT_LOG_DIRECTORY));
+        }
+        let former_configs = (node_directories.iter().zip(&configs)).filter_map(|(path, config)| {
+            let mut former = (config.report_log.clone()).filter(|own| !is_same_store(own, &section))?;
+            former.resolve_paths(path);
+            Some(former)
+        });
+        move_log(former_configs.collect(), &new_config, &node_keys).await?;
+    }
     if is_local {
         location.create_directory(directory)?;
     }
@@ -107,6 +118,12 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         Some(_) => format!("config.toml and {}", layout::REPORT_LOG_CREDENTIALS_FILE),
         None => layout::CONFIG_FILE.into(),
     };
+    if is_moved {
+        return print_line(format_args!(
+            "The former location no longer has the log. Back up the cluster directory again, copy \
+             each node's {copied_files} to its machine, and start the nodes."
+        ));
+    }
     let last_step = match replace_lost {
         true => " Then run `asterism recover --yes`.",
         false => "",
@@ -115,6 +132,28 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         "Back up {}. Copy each node's {copied_files} to its machine, and restart the nodes one at a time.{last_step}",
         directory.join(layout::RECOVERY_KEY_FILE).display()
     ))
+}
+
+/// Fails unless `new_config` has a copy of the log, and otherwise deletes it from the former locations.
+async fn move_log(
+    mut former_configs: Vec<ReportLogConfig>,
+    new_config: &ReportLogConfig,
+    node_keys: &[EnvelopeKey],
+) -> Result<()> {
+    let new_store = new_config.open_store()?;
+    let logged_key = read_recovery_public_key(&*new_store).await;
+    ensure!(
+        matches!(logged_key, Ok(Some(key)) if node_keys.contains(&key)),
+        "the nodes have another report log, and a new one would lack their epochs; to move it, stop \
+         the nodes, copy the objects, and repeat the command; if it is lost for good, add \
+         --replace-lost"
+    );
+    former_configs.dedup_by(|own, other| own.s3.is_some() && is_same_store(own, other));
+    for former in former_configs {
+        (finish_log_move(&*former.open_store()?, &*new_store).await)
+            .context("cannot move the report log")?;
+    }
+    Ok(())
 }
 
 fn get_bucket(config: &Config) -> Option<&S3Config> {

@@ -8,6 +8,7 @@ mod exchange;
 mod forwarding;
 mod gateways;
 pub mod layout;
+mod log_move;
 mod node;
 mod node_urls;
 mod options;
@@ -29,6 +30,7 @@ pub use forwarding::{
     disable_forwarding, enable_forwarding, initialize_forwarding, update_forwarding,
 };
 pub use gateways::{Gateways, publish_gateways};
+pub use log_move::finish_log_move;
 pub use node::{NodePlan, NodeRole, NodeTemplate};
 pub use node_urls::remove_node_urls;
 pub use options::{ClusterOptions, ScheduleArgument, ScheduleOptions};

@@ -118,7 +118,8 @@ impl LogLocation {
         config
     }
 
-    fn to_operator_config(&self) -> ReportLogConfig {
+    /// Returns the configuration through which this machine reaches the store.
+    pub fn to_operator_config(&self) -> ReportLogConfig {
         let mut config = ReportLogConfig::default();
         match self {
             Self::Default => {}
