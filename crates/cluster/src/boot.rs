@@ -133,6 +133,8 @@ pub(crate) struct StoredNode {
     pub backlog: BacklogFiles,
     pub logs: BTreeMap<LogId, SharedLog>,
     pub recovered_logs: RecoveredLogs,
+    /// The lengths of the report log's streams that the replicas name.
+    pub stream_lengths: crate::rebuild::EpochLengths,
     pub log_summaries: BTreeMap<RaftGroupId, LogSummary>,
     pub available_bytes: u64,
     pub reserve_file_bytes: u64,
@@ -188,6 +190,7 @@ impl StoredNode {
             logs: BTreeMap::new(),
             recovered_logs: RecoveredLogs::default(),
             log_summaries: BTreeMap::new(),
+            stream_lengths: BTreeMap::new(),
             available_bytes: disk.get_available_bytes().unwrap_or(0),
             reserve_file_bytes: reserve_file.and_then(|file| file.get_size()).unwrap_or(0),
         };
@@ -314,6 +317,13 @@ impl StoredNode {
             if let Some(log) = log {
                 let tail = checkpoint.get_tail();
                 log.extend_history(&mut checkpoint.history, tail);
+            }
+            if let Some(epoch) = group.epoch() {
+                let lengths = checkpoint.history.stream_lengths.iter();
+                self.stream_lengths
+                    .entry(epoch)
+                    .or_default()
+                    .extend(lengths);
             }
             summary.timelines = checkpoint.history.timelines;
             self.log_summaries.insert(group, summary);

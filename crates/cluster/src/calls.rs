@@ -39,8 +39,8 @@ pub(crate) enum Continuation {
     Rebuild(RebuildCall),
     /// A read of a result file for the report log, with the ID of the upload.
     ResultUpload(u64),
-    /// The commit of changes to the records of the report log, or the read that follows it.
-    LogRecord,
+    /// An attempt of [`crate::store_calls`] that a peer executes, with the ID of its call.
+    StoreCall(u64),
     HistoryCheck(Box<CheckStep>),
     ReadShard(Epoch, ShardId, Reply<Result<ShardResponse, ReadError>>),
     Status(Reply<Result<ClusterStatus, Health>>),

@@ -14,7 +14,9 @@ use crate::layout;
 use crate::log::LogTail;
 use crate::stored::{read_value, write_value};
 
-const MANIFEST_VERSION: u32 = 2;
+const MANIFEST_VERSION: u32 = 3;
+/// The file version of release 0.4.0-dev, whose `history` has no lengths of streams.
+const V5_MANIFEST_VERSION: u32 = 2;
 /// The file version through release 0.3.1, which has no `history`.
 const V4_MANIFEST_VERSION: u32 = 1;
 
@@ -80,12 +82,16 @@ impl Checkpoint {
 
     pub fn read_manifest(disk: &dyn Disk, replica_directory: &Path) -> Result<Option<Self>> {
         let path = layout::get_manifest_path(replica_directory);
-        match read_value(disk, &path, MANIFEST_VERSION) {
-            Err(StorageError::UnsupportedVersion { .. }) => {
-                FormatVersion::V4.run_codec(|| read_value(disk, &path, V4_MANIFEST_VERSION))
+        let mut result = read_value(disk, &path, MANIFEST_VERSION);
+        for (file_version, version) in [
+            (V5_MANIFEST_VERSION, FormatVersion::V5),
+            (V4_MANIFEST_VERSION, FormatVersion::V4),
+        ] {
+            if matches!(result, Err(StorageError::UnsupportedVersion { .. })) {
+                result = version.run_codec(|| read_value(disk, &path, file_version));
             }
-            result => result,
         }
+        result
     }
 
     pub fn write_manifest(&self, disk: &dyn Disk, replica_directory: &Path) -> Result<()> {

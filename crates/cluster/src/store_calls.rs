@@ -3,19 +3,26 @@
 //! A caller gets a proven response, or keeps waiting. Each failed request is repeated alone, with
 //! the same content and a backoff, so no caller has a retry loop. Meanwhile
 //! [`StoreCallTable::find_failure`] tells it why it waits. See `journal/store-errors.md`.
+//!
+//! A leader's requests go through a peer while only that reaches the store, because a group may have
+//! no other member that could lead it.
 
 mod access;
+mod location;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, LazyLock};
 
+use asterism_cluster_api::NodeId;
 use asterism_report_log::{StoreError, StoreRequest, StoreResponse};
 
 pub(crate) use self::access::{StoreAccess, StorePing};
+pub(crate) use self::location::{LocationCall, LocationCheck, LocationPing};
 use crate::event::Action;
 use crate::facts::OwnerCheck;
+use crate::message::Caller;
 use crate::rebuild::RebuildCall;
 use crate::report_log::LogCall;
 
@@ -62,6 +69,9 @@ pub(crate) enum StoreContinuation {
     Download {
         download_id: u64,
     },
+    /// The request of a peer that does not reach the store.
+    Forwarded(Caller),
+    Location(LocationCall),
     Log(LogCall),
     OwnerCheck,
     Probe,
@@ -82,8 +92,27 @@ impl StoreContinuation {
     fn checks_owner(&self) -> bool {
         matches!(
             self,
-            Self::Facts(_) | Self::Recovery { .. } | Self::OwnerCheck
+            Self::Facts(_)
+                | Self::Recovery { .. }
+                | Self::OwnerCheck
+                | Self::Location(LocationCall::List)
         )
+    }
+
+    /// Returns whether the component must use the same store as the other nodes.
+    fn needs_common_store(&self) -> bool {
+        !matches!(
+            self,
+            Self::DiskCheck { .. } | Self::Recovery { .. } | Self::OwnerCheck | Self::Location(_)
+        )
+    }
+
+    /// Returns whether only the leader of a group can make the request.
+    fn is_forwardable(&self) -> bool {
+        match self {
+            Self::Rebuild(call) => !matches!(call, RebuildCall::Read { .. }),
+            _ => matches!(self, Self::Facts(_)),
+        }
     }
 
     fn get_priority(&self) -> Priority {
@@ -96,7 +125,11 @@ impl StoreContinuation {
 
     /// Returns false if the component reports a failure itself, or can continue without the object.
     pub fn needs_cause(&self) -> bool {
-        !self.accepts_unreadable() && !matches!(self, Self::Facts(_) | Self::Recovery { .. })
+        !self.accepts_unreadable()
+            && !matches!(
+                self,
+                Self::Facts(_) | Self::Recovery { .. } | Self::Forwarded(_) | Self::Location(_)
+            )
     }
 
     /// Returns whether the component can continue without an object, and so may get
@@ -115,7 +148,7 @@ impl StoreContinuation {
     fn get_retry_duration_ms(&self) -> Option<u64> {
         match self {
             Self::Recovery { .. } | Self::Download { .. } => Some(BOUNDED_RETRY_DURATION_MS),
-            Self::Probe => Some(0),
+            Self::Probe | Self::Forwarded(_) => Some(0),
             _ => None,
         }
     }
@@ -140,13 +173,22 @@ impl StoreFailure {
 
 pub(crate) struct StoreCallTable {
     pub owner_check: OwnerCheck,
+    pub location_check: LocationCheck,
     pub access: StoreAccess,
+    /// True if this node has no `[report_log]`, so that it can only forward requests.
+    pub is_unconfigured: bool,
+    /// The peer that executes the forwardable requests, while this node cannot.
+    pub proxy: Option<NodeId>,
     /// The attempts that have failed since the start of the process.
     pub error_count: u64,
     next_id: u64,
     calls: BTreeMap<u64, PendingCall>,
     /// The attempts that the driver has yet to answer. They include those of cancelled calls.
     running: BTreeMap<u64, Priority>,
+    /// Those of `running` that a peer executes. They say nothing of this node's access.
+    forwarded_ids: BTreeSet<u64>,
+    /// The attempts that have yet to be sent to `proxy`.
+    unsent_attempts: Vec<(NodeId, u64, StoreRequest)>,
     /// Halved by a failure and raised by a success, so that a replay adapts to a throttled store.
     bulk_limit: usize,
 }
@@ -167,7 +209,12 @@ impl Default for StoreCallTable {
     fn default() -> Self {
         Self {
             owner_check: OwnerCheck::default(),
+            location_check: LocationCheck::default(),
             access: StoreAccess::default(),
+            is_unconfigured: false,
+            proxy: None,
+            forwarded_ids: BTreeSet::new(),
+            unsent_attempts: Vec::new(),
             error_count: 0,
             next_id: 0,
             calls: BTreeMap::new(),
@@ -214,7 +261,8 @@ impl StoreCallTable {
 
     /// Appends the attempts that are due and within the limits to `actions`.
     pub fn start_due_calls(&mut self, now_ms: u64, actions: &mut VecDeque<Action>) {
-        if (self.owner_check.has_passed() || self.calls.values().any(|call| self.is_held(call)))
+        if !self.is_unconfigured
+            && (self.owner_check.has_passed() || self.calls.values().any(|call| self.is_held(call)))
             && let Some(request) = self.owner_check.poll_request(now_ms)
         {
             self.insert_call(Box::new(move || request), StoreContinuation::OwnerCheck);
@@ -245,11 +293,24 @@ impl StoreCallTable {
                 break;
             }
             self.running.insert(call_id, priority);
-            actions.push_back(Action::CallStore(StoreCall {
-                call_id,
-                create_request: self.calls[&call_id].create_attempt(),
-            }));
+            let call = &self.calls[&call_id];
+            let create_request = call.create_attempt();
+            match self.get_proxy(call) {
+                Some(proxy) => {
+                    self.forwarded_ids.insert(call_id);
+                    (self.unsent_attempts).push((proxy, call_id, create_request()));
+                }
+                None => actions.push_back(Action::CallStore(StoreCall {
+                    call_id,
+                    create_request,
+                })),
+            }
         }
+    }
+
+    /// Returns the attempts that peers must execute, each with the ID for [`Self::finish_attempt`].
+    pub fn take_forwarded_attempts(&mut self) -> Vec<(NodeId, u64, StoreRequest)> {
+        std::mem::take(&mut self.unsent_attempts)
     }
 
     /// Takes the result of an attempt. Returns the response of its call, if that is now proven.
@@ -260,6 +321,7 @@ impl StoreCallTable {
         now_ms: u64,
     ) -> Option<(StoreContinuation, StoreResponse)> {
         let priority = (self.running.remove(&call_id)).expect("the driver answers each call once");
+        let is_local = !self.forwarded_ids.remove(&call_id);
         let call = self.calls.get_mut(&call_id)?;
         let result = match (std::mem::take(&mut call.is_confirming_absence), result) {
             (false, Ok(StoreResponse::NotFound)) => {
@@ -280,7 +342,7 @@ impl StoreCallTable {
                 if priority == Priority::Bulk {
                     self.bulk_limit = MAX_BULK_COUNT.min(self.bulk_limit + 1);
                 }
-                if let Some(size_bytes) = write_bytes {
+                if let Some(size_bytes) = write_bytes.filter(|_| is_local) {
                     self.access.record_write_success(size_bytes);
                 }
                 let call = self.calls.remove(&call_id)?;
@@ -292,7 +354,9 @@ impl StoreCallTable {
                     self.bulk_limit = self.bulk_limit.div_ceil(2);
                 }
                 let message = format!("{}: {error}", call.request.describe_operation());
-                self.access.record_failure(write_bytes, &message, now_ms);
+                if is_local {
+                    self.access.record_failure(write_bytes, &message, now_ms);
+                }
                 self.error_count += 1;
                 call.due_ms = now_ms + compute_backoff_ms(call_id, call.failure_count);
                 call.failure_count += 1;
@@ -337,8 +401,19 @@ impl StoreCallTable {
         Some((call.continuation, response))
     }
 
-    /// Returns whether `call` waits for the proof that the log is this cluster's.
+    fn get_proxy(&self, call: &PendingCall) -> Option<NodeId> {
+        self.proxy.filter(|_| call.continuation.is_forwardable())
+    }
+
+    /// Returns whether `call` waits for the proof that the store has this cluster's current log.
     fn is_held(&self, call: &PendingCall) -> bool {
+        self.get_proxy(call).is_none()
+            && (self.awaits_owner_check(call)
+                || self.is_unconfigured && call.continuation.is_forwardable()
+                || !self.location_check.has_passed() && call.continuation.needs_common_store())
+    }
+
+    fn awaits_owner_check(&self, call: &PendingCall) -> bool {
         !self.owner_check.has_passed() && !call.continuation.checks_owner()
     }
 
@@ -346,8 +421,13 @@ impl StoreCallTable {
         if !self.is_held(call) {
             return call.failure.as_ref();
         }
+        let is_listing =
+            |other: &_| matches!(other, StoreContinuation::Location(LocationCall::List));
         (self.find_failure(|other| matches!(other, StoreContinuation::OwnerCheck)))
             .or(self.owner_check.get_failure())
+            .filter(|_| self.awaits_owner_check(call))
+            .or(self.location_check.get_failure())
+            .or_else(|| self.find_failure(is_listing))
     }
 }
 

@@ -12,7 +12,7 @@ use asterism_shard::ShardQuery;
 use asterism_storage::FormatVersion;
 
 use crate::message::{Message, Request, Response};
-use crate::metadata::{Change, RelayChange};
+use crate::metadata::{Change, LogChange, RebuildChange, RelayChange};
 
 /// The version of release 0.3.1. A node reads what earlier releases stored, but ignores their frames.
 pub(crate) const OLDEST_PEER_VERSION: FormatVersion = FormatVersion::V4;
@@ -46,6 +46,7 @@ impl Versioned for Request {
         match self {
             Self::Execute(command) => command.get_required_version(),
             Self::AwaitSnapshot(_) | Self::ReadMetadataSuffix(_) => FormatVersion::V6,
+            Self::CallStore(_) => FormatVersion::V6,
             Self::CheckHistory(_) => FormatVersion::V5,
             Self::Intake { .. }
             | Self::ReadShard(
@@ -69,7 +70,10 @@ impl Versioned for Request {
             | Self::ReadShard(_, _, ShardQuery::Secrets { .. } | ShardQuery::BarrierProgress) => {
                 FormatVersion::V5
             }
-            Self::ReadShard(_, _, ShardQuery::SealedSizes) => FormatVersion::V6,
+            Self::CommitSecrets { .. }
+            | Self::ReadShard(_, _, ShardQuery::SealedSizes | ShardQuery::PendingSecrets { .. }) => {
+                FormatVersion::V6
+            }
         }
     }
 }
@@ -81,6 +85,7 @@ impl Versioned for Response {
                 FormatVersion::V6
             }
             Self::MetadataSuffix(_) => FormatVersion::V6,
+            Self::Store(_) => FormatVersion::V6,
             Self::Replayed(_)
             | Self::Failed(Unavailable::Replaying(_))
             | Self::IntakeCommitted(..)
@@ -172,6 +177,8 @@ impl Versioned for Change {
             | Self::History(_)
             | Self::SkipVersions(_)
             | Self::RecordLostEpoch(..) => OLDEST_PEER_VERSION,
+            Self::Rebuild(RebuildChange::RecordLostMajority(_))
+            | Self::Log(_, LogChange::RaiseLength(_)) => FormatVersion::V6,
             Self::Fact(_) | Self::Rebuild(_) | Self::Log(..) => FormatVersion::V5,
         }
     }

@@ -23,6 +23,8 @@ pub struct StreamEnd {
     pub summary: Result<StreamSummary, ObjectError>,
     /// See [`crate::ObjectHeader::intake_size`].
     pub intake_size: Option<MaskedSize>,
+    /// True if its header names no metric, so that the stream has secrets and no reports.
+    pub has_secrets: bool,
 }
 
 /// Execute [`Self::create_request`] and pass its response to [`Self::handle_response`], until there
@@ -130,6 +132,7 @@ impl LogScanner {
                 let sequence = id.sequence - unreadable_count;
                 let header = decode_header(ObjectId { sequence, ..id }, &object);
                 let intake_size = header.as_ref().ok().and_then(|own| own.intake_size);
+                let has_secrets = header.as_ref().is_ok_and(|own| own.metric_count == 0);
                 let summary = header.map(|header| {
                     let mut summary = header.summary;
                     // No known position covers the unreadable objects.
@@ -140,6 +143,7 @@ impl LogScanner {
                     object_count: id.sequence.saturating_add(1),
                     summary,
                     intake_size,
+                    has_secrets,
                 };
                 self.streams.insert(id.stream, end);
                 let sequence = u64::MAX;
@@ -206,6 +210,7 @@ mod tests {
             object_count,
             intake_size: None,
             summary: Ok(StreamSummary::new(object_count as u32 - 1)),
+            has_secrets: true,
         });
         assert_eq!(
             Vec::from_iter(scanner.into_streams().into_values()),

@@ -1,6 +1,7 @@
 //! The operations that the log needs of its store. Each is durable and visible once it has succeeded.
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 /// An empty object, whose creation shows whether a node can write.
 pub const CREATE_CHECK_KEY: &str = "create-check";
@@ -13,7 +14,7 @@ pub trait Store: Send + Sync + 'static {
 }
 
 /// One operation. Keys are relative to the log's root, with `/` as the separator.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StoreRequest {
     /// Writes an object unless its key exists. Answers `Done` if the key then has this content, so
     /// that the request can be repeated, and otherwise `AlreadyExists`.
@@ -75,7 +76,7 @@ impl StoreRequest {
 }
 
 /// The answer to a [`StoreRequest`].
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StoreResponse {
     /// The object was created, deleted or erased.
     Done,
@@ -94,7 +95,7 @@ pub enum StoreResponse {
 }
 
 /// An object in a listing.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ObjectEntry {
     /// The key of the object.
     pub key: String,

@@ -1,7 +1,7 @@
 //! The root file of a checkpoint: `u32le(version) || postcard(root)`, from version 2 on
 //! `|| postcard(uncounted reports)`, from version 3 on `|| postcard(retry queue)`, from version 4
 //! on `|| postcard(work of the retries by metric)`, and from version 6 on `|| postcard(sealed sizes)
-//! || postcard(search queue)`.
+//! || postcard(search queue)`, and in an epoch with a report log `|| postcard(pending secrets)`.
 //!
 //! It holds the small state in full, and references the immutable files of the large components.
 
@@ -56,6 +56,10 @@ pub(crate) fn write_root(
     let content = content.and_then(|content| match &state.searches {
         Some(searches) => postcard::to_extend(searches, content),
         None => Ok(content),
+    });
+    let content = content.and_then(|content| match identity.has_pending_secrets() {
+        true => postcard::to_extend(&state.pending_secrets, content),
+        false => Ok(content),
     });
     let content = content.expect("the state serializes into a vector without error");
     write_file(files, identity.version.0.into(), &content)
@@ -114,7 +118,12 @@ fn decode_root(
         (root.state.sealed_sizes_bytes, unread) = postcard::take_from_bytes(unread)?;
     }
     if identity.has_deep_searches() {
-        root.state.searches = Some(postcard::from_bytes(unread)?);
+        let searches;
+        (searches, unread) = postcard::take_from_bytes(unread)?;
+        root.state.searches = Some(searches);
+    }
+    if identity.has_pending_secrets() {
+        root.state.pending_secrets = postcard::from_bytes(unread)?;
     }
     Ok(root)
 }

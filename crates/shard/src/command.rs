@@ -44,8 +44,8 @@ pub enum Command {
     },
     /// Refuses further reports and starts the barrier rounds.
     CloseIntake,
-    /// Reveals the groups in one part of [`split_secrets`](crate::split_secrets). Ignored after
-    /// `CloseIntake`. Only a rebuilt epoch has it.
+    /// Reveals the groups in one part of [`split_secrets`](crate::split_secrets). After
+    /// `CloseIntake`, it reveals only the groups whose secret is pending.
     Secrets(Bytes),
 }
 

@@ -17,6 +17,8 @@ pub struct ShardProgress {
     pub backlog_bytes: u64,
     /// An upper bound on the size of the rows in the result file.
     pub max_result_bytes: u64,
+    /// The size of the answer to [`crate::ShardQuery::PendingSecrets`], without a limit.
+    pub pending_secret_bytes: u64,
     /// Whether an `Exchange` without deliveries would make progress.
     pub needs_exchange: bool,
     /// Whether all barrier rounds are complete. Rows and counters no longer change.

@@ -33,9 +33,16 @@ pub struct ShardIdentity {
     /// The cluster version at the epoch's creation. Replicas of that release may share the shard, so
     /// it selects their rules and file formats.
     pub version: FormatVersion,
+    /// Whether the epoch has a report log.
+    pub has_report_log: bool,
 }
 
 impl ShardIdentity {
+    /// Returns whether only a [`Command::Secrets`](crate::Command::Secrets) creates a row.
+    pub fn has_pending_secrets(&self) -> bool {
+        self.version >= FormatVersion::V6 && self.has_report_log
+    }
+
     /// Returns whether checkpoints and results hold [`MetricCounters`](crate::MetricCounters).
     pub(crate) fn has_metric_counters(&self) -> bool {
         self.version >= FormatVersion::V2

@@ -46,6 +46,12 @@ pub enum ShardQuery {
     BarrierProgress,
     /// Requests the size of the layers that each metric stores sealed, and of one layer for each row.
     SealedSizes,
+    /// Requests secrets whose groups stay sealed until a [`Command::Secrets`](crate::Command::Secrets)
+    /// has them. The answer is [`ShardResponse::Secrets`], without a cursor.
+    PendingSecrets {
+        /// Target size of the page.
+        max_bytes: u32,
+    },
 }
 
 /// The answer to the [`ShardQuery`] variant of the same name.
@@ -67,7 +73,7 @@ pub enum ShardResponse {
     BarrierProgress {
         /// The progress of the channels.
         channels: DeltaProgress,
-        /// Whether a reveal is queued, other than the retry of a failed one.
+        /// Whether a reveal is queued, other than the retry of a failed one, or a secret is pending.
         has_reveals: bool,
     },
     /// The sizes in bytes, by metric index.

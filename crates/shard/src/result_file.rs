@@ -100,7 +100,9 @@ impl ResultFile {
                 ShardResponse::KeyFeed(KeyFeedPageBuilder::new().finish(*cursor, false))
             }
             ShardQuery::DeltaProgress => ShardResponse::DeltaProgress(Default::default()),
-            ShardQuery::Secrets { .. } => ShardResponse::Secrets(Default::default()),
+            ShardQuery::Secrets { .. } | ShardQuery::PendingSecrets { .. } => {
+                ShardResponse::Secrets(Default::default())
+            }
             ShardQuery::SealedSizes => ShardResponse::SealedSizes(Vec::new()),
             ShardQuery::BarrierProgress => ShardResponse::BarrierProgress {
                 channels: Default::default(),

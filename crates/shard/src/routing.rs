@@ -139,6 +139,7 @@ mod tests {
         first_distinct_index: u8,
     ) -> usize {
         let router = Router::new(&ShardIdentity {
+            has_report_log: false,
             version,
             epoch: Epoch::new(0),
             shard: ShardId(0),

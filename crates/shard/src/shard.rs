@@ -23,7 +23,7 @@ use crate::result_file::write_result_file;
 use crate::routing::{Router, TagGroupId};
 use crate::rows::RowTable;
 use crate::shared_metrics::SharedMetrics;
-use crate::tally::{RetryQueue, RevealSchedule, SearchQueue, Tally};
+use crate::tally::{PendingSecrets, RetryQueue, RevealSchedule, SearchQueue, Tally};
 use crate::withheld_layers::{WithheldLayers, iterate_with_prefetch};
 use crate::{
     ChannelBatch, Command, CommandError, DeltaProgress, MetricCounters, ShardAudit, ShardCounters,
@@ -75,6 +75,9 @@ pub(crate) struct ShardState {
     /// Present if the shard `has_deep_searches`. A checkpoint stores it after the other fields.
     #[serde(skip)]
     pub searches: Option<SearchQueue>,
+    /// Empty unless the shard `has_pending_secrets`. It follows `searches` in a checkpoint.
+    #[serde(skip)]
+    pub pending_secrets: PendingSecrets,
     pub is_intake_closed: bool,
     is_final: bool,
 }
@@ -155,7 +158,8 @@ impl Shard {
                 }
             }
             Ok(Command::CloseIntake) => self.state.is_intake_closed = true,
-            Ok(Command::Secrets(_)) if self.state.is_intake_closed => {}
+            Ok(Command::Secrets(_))
+                if self.state.is_intake_closed && self.state.pending_secrets.is_empty() => {}
             Ok(Command::Secrets(secrets)) => self.tally.apply_secrets(&secrets, &mut self.state)?,
             // Replicas of a newer release apply this entry, so skipping it would diverge from them.
             Err(CommandError::UnsupportedVersion(version)) => {
@@ -200,6 +204,7 @@ impl Shard {
         let state = &self.state;
         let pending_bytes = state.channels.get_pending_bytes();
         let reveal_bytes = state.reveals.get_backlog_bytes()
+            + state.pending_secrets.size_bytes()
             + (state.retries.as_ref()).map_or(0, RetryQueue::get_backlog_bytes);
         let withheld_bytes: usize = state
             .withheld_layers
@@ -216,10 +221,11 @@ impl Shard {
                 + reveal_bytes) as u64,
             // The file's index can repeat nearly every byte of its keys.
             max_result_bytes: 2 * self.tally.rows.get_definition_bytes() as u64,
+            pending_secret_bytes: state.pending_secrets.size_bytes() as u64,
             needs_exchange: pending_bytes > 0
                 || !state.combiner.is_empty()
                 || state.has_reveals()
-                || state.is_at_barrier(),
+                || state.is_at_barrier() && state.pending_secrets.is_empty(),
             is_final: state.is_final,
             counters: state.counters.clone(),
         }
@@ -270,8 +276,12 @@ impl Shard {
             ),
             ShardQuery::BarrierProgress => ShardResponse::BarrierProgress {
                 channels: self.state.get_delta_progress(),
-                has_reveals: self.state.reveals.iterate_groups().next().is_some(),
+                has_reveals: self.state.reveals.iterate_groups().next().is_some()
+                    || !self.state.pending_secrets.is_empty(),
             },
+            ShardQuery::PendingSecrets { max_bytes } => {
+                ShardResponse::Secrets(self.state.pending_secrets.read_page(*max_bytes))
+            }
             ShardQuery::SealedSizes => {
                 ShardResponse::SealedSizes(self.state.sealed_sizes_bytes.clone())
             }
@@ -385,7 +395,7 @@ impl Shard {
         while self.state.is_at_barrier() {
             self.state.reveals.skip_delays();
             self.run_deferred_work()?;
-            if self.state.has_reveals() {
+            if self.state.has_reveals() || !self.state.pending_secrets.is_empty() {
                 break;
             }
             self.state.is_final = !self.state.channels.advance_round();
@@ -466,6 +476,7 @@ impl ShardState {
             retries: (identity.has_retry_queue())
                 .then(|| RetryQueue::new(identity.has_fair_retries())),
             searches: identity.has_deep_searches().then(SearchQueue::default),
+            pending_secrets: PendingSecrets::default(),
             is_intake_closed: false,
             is_final: false,
         }

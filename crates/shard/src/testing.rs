@@ -40,17 +40,24 @@ impl LocalShards {
         hash_key: [u8; 32],
         version: FormatVersion,
     ) -> Self {
+        Self::with_identity(ShardIdentity {
+            epoch,
+            shard: ShardId(0),
+            shard_count,
+            hash_key,
+            version,
+            has_report_log: false,
+        })
+    }
+
+    /// Like [`Self::new`], for the epoch of any shard's `identity`.
+    pub fn with_identity(identity: ShardIdentity) -> Self {
+        let shard_count = identity.shard_count;
         let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::new(0));
         let budget = MemoryBudget::new(MEMORY_LIMIT_BYTES);
         let create_replica = |shard| {
             LocalReplica::new(
-                ShardIdentity {
-                    epoch,
-                    shard,
-                    shard_count,
-                    hash_key,
-                    version,
-                },
+                ShardIdentity { shard, ..identity },
                 disk.clone(),
                 budget.clone(),
             )

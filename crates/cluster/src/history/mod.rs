@@ -11,6 +11,7 @@
 
 mod check;
 mod dependencies;
+mod stream_lengths;
 mod timelines;
 
 use asterism_shard::TimelineId;
@@ -18,6 +19,7 @@ pub(crate) use check::{CheckRequest, CheckResult, CheckStep, HistoryCheck};
 pub(crate) use dependencies::{Dependencies, KeyPositions};
 use raft::eraftpb::Entry;
 use serde::{Deserialize, Serialize};
+pub(crate) use stream_lengths::{StreamLength, StreamLengths};
 pub(crate) use timelines::Timelines;
 
 use crate::log::EntryKind;
@@ -28,6 +30,9 @@ pub(crate) struct History {
     pub timelines: Timelines,
     /// Empty for the metadata group.
     pub dependencies: Dependencies,
+    /// The streams of the report log from which a shard's entries come.
+    #[serde(default, with = "asterism_storage::since_v6")]
+    pub stream_lengths: StreamLengths,
 }
 
 /// The payload of an entry of [`EntryKind::History`].
@@ -42,6 +47,9 @@ pub(crate) enum HistoryEntry {
 impl History {
     /// Adds `entry`, which must follow the last one that was added.
     pub fn record_entry(&mut self, entry: &Entry) {
+        if EntryKind::from_raft(entry) == EntryKind::StreamLength {
+            (self.stream_lengths).extend(postcard::from_bytes::<StreamLength>(&entry.data).ok());
+        }
         let payload = (EntryKind::from_raft(entry) == EntryKind::History)
             .then(|| postcard::from_bytes(&entry.data).ok());
         match payload.flatten() {

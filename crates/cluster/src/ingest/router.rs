@@ -19,7 +19,7 @@ use crate::calls::{Continuation, IntakeAttempt};
 use crate::context::Context;
 use crate::disk_monitor::DiskMonitor;
 use crate::event::Reply;
-use crate::history::KeyPositions;
+use crate::history::{KeyPositions, StreamLength};
 use crate::ids::{LogId, RaftGroupId};
 use crate::message::{Request, Response};
 use crate::metadata_sync::MetadataSync;
@@ -64,6 +64,10 @@ pub(crate) struct RoutingInputs<'a> {
 }
 
 impl RoutingInputs<'_> {
+    fn supports_v6(&self) -> bool {
+        self.sync.metadata().is_some_and(|own| own.supports_v6())
+    }
+
     pub fn is_intake_closed(&self, epoch: Epoch) -> bool {
         self.sync
             .metadata()
@@ -81,6 +85,8 @@ pub(crate) struct Intake {
     pub metric_count: u32,
     pub payload: Bytes,
     pub deadline_ms: u64,
+    /// Ends with the object of the report log that has the reports.
+    pub source: Option<StreamLength>,
 }
 
 /// The answer to an [`Intake`].
@@ -277,6 +283,7 @@ impl IntakeRouter {
                 intake: task.intake.payload.clone(),
                 is_deferrable: task.is_deferrable,
                 key_positions: (self.key_positions).get_dependencies(task.intake.epoch),
+                source: (task.intake.source).filter(|_| inputs.supports_v6()),
             };
             let attempt = IntakeAttempt {
                 task_id,

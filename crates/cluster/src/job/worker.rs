@@ -220,7 +220,10 @@ impl Worker {
                 _ => self.load.exchange_bytes += entry.size_bytes(),
             }
             match entry.kind() {
-                EntryKind::Empty | EntryKind::Membership | EntryKind::History => {}
+                EntryKind::Empty
+                | EntryKind::Membership
+                | EntryKind::History
+                | EntryKind::StreamLength => {}
                 EntryKind::Freeze => self.is_frozen = true,
                 _ if self.is_frozen => {}
                 _ => {

@@ -55,6 +55,8 @@ pub(crate) enum EntryKind {
     Freeze,
     /// A [`crate::history::HistoryEntry`]. It needs format version 5 on every member.
     History,
+    /// A [`crate::history::StreamLength`]. It needs format version 6 on every member.
+    StreamLength,
 }
 
 /// An entry without its index.
@@ -75,12 +77,13 @@ impl EntryKind {
             Self::CloseIntake => b"x",
             Self::Freeze => b"f",
             Self::History => b"h",
+            Self::StreamLength => b"s",
         }
     }
 
     /// Returns whether the commit of the entry needs its payload, which then stays in memory.
     pub fn is_resident(self) -> bool {
-        matches!(self, Self::Membership | Self::History)
+        matches!(self, Self::Membership | Self::History | Self::StreamLength)
     }
 
     pub fn from_raft(entry: &Entry) -> Self {
@@ -93,6 +96,7 @@ impl EntryKind {
             Self::CloseIntake,
             Self::Freeze,
             Self::History,
+            Self::StreamLength,
         ]
         .into_iter()
         .find(|kind| entry.context == kind.to_context())

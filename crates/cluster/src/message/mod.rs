@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use asterism_cluster_api::{AdminCommand, ClusterStatus, NodeId, ScarceResource, Unavailable};
 use asterism_protocol::Epoch;
+use asterism_report_log::{StoreRequest, StoreResponse};
 use asterism_shard::{ChannelBatch, KeyFeedPage, Position, ShardId, ShardQuery, ShardResponse};
 use asterism_storage::FormatVersion;
 use asterism_transport::TrafficClass;
@@ -22,7 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::Checkpoint;
 use crate::disk_monitor::SpacePing;
-use crate::history::{CheckRequest, CheckResult, Dependencies};
+use crate::history::{CheckRequest, CheckResult, Dependencies, StreamLength};
 use crate::ids::{DiskId, LogId, LogPositions, RaftGroupId, ReplicaId};
 use crate::metadata::{
     LogChange, Loss, Metadata, MetadataSuffix, MetricPrefix, NodeReport, RebuildChange, ResultId,
@@ -30,7 +31,7 @@ use crate::metadata::{
 };
 use crate::rebuild::{Assignment, ReplayInput, ReplayReport};
 use crate::recovery::{Generation, RecoveryRequest, RecoveryResponse};
-use crate::store_calls::StorePing;
+use crate::store_calls::{LocationPing, StorePing};
 use crate::stored::encode_value;
 
 /// Larger metadata would delay the heartbeats behind it.
@@ -224,6 +225,9 @@ impl Message {
             {
                 TrafficClass::Transfer
             }
+            Self::Request(_, Request::CallStore(_)) | Self::Response(_, Response::Store(_)) => {
+                TrafficClass::Transfer
+            }
             Self::Forward {
                 is_control: false, ..
             } => TrafficClass::Bulk,
@@ -297,6 +301,8 @@ pub(crate) struct Ping {
     /// See [`crate::replica::ReplicaSet::list_replaceable_sizes`].
     #[serde(default, with = "asterism_storage::since_v6")]
     pub replaceable_sizes_bytes: BTreeMap<RaftGroupId, u64>,
+    #[serde(default, with = "asterism_storage::since_v6")]
+    pub store_location: Option<LocationPing>,
 }
 
 /// What a replica that makes progress tells the other replicas of its group.
@@ -328,6 +334,9 @@ pub(crate) enum Request {
         /// The positions of the keys with which the collector may have opened layers.
         #[serde(default, with = "asterism_storage::since_v5")]
         key_positions: Dependencies,
+        /// Ends with the object of the report log that has the reports.
+        #[serde(default, with = "asterism_storage::since_v6")]
+        source: Option<StreamLength>,
     },
     ReadShard(Epoch, ShardId, ShardQuery),
     ReadMetadata,
@@ -355,6 +364,13 @@ pub(crate) enum Request {
     AwaitSnapshot(u64),
     /// Like `ReadMetadata`, for a caller that has these definitions.
     ReadMetadataSuffix(MetricPrefix),
+    /// Asks a node to send one request to the report log's store, which the caller does not reach.
+    CallStore(StoreRequest),
+    /// Asks the leader of a shard, on this node, to commit pending secrets that the log now has.
+    CommitSecrets {
+        group: RaftGroupId,
+        secrets: Bytes,
+    },
 }
 
 /// Send it with `Context::call_with_retries`, and repeat it for as long as the evidence remains.
@@ -390,6 +406,7 @@ pub(crate) enum Response {
     History(CheckResult),
     Replayed(ReplayReport),
     MetadataSuffix(Box<MetadataSuffix>),
+    Store(Result<StoreResponse, String>),
 }
 
 impl Response {

@@ -445,7 +445,11 @@ impl Metadata {
             .filter(|(_, record)| record.is_logged());
         for epoch in Vec::from_iter(epochs.map(|(epoch, _)| epoch)) {
             match self.epochs[&epoch].is_fully_logged() {
-                true => self.record_epoch_loss(epoch),
+                true => self.record_lost_majority(Loss {
+                    epoch,
+                    generation: self.epochs[&epoch].generation,
+                    is_inconsistent: false,
+                }),
                 false => self.request_replay(epoch),
             }
         }

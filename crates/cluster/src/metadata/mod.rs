@@ -442,6 +442,7 @@ impl Metadata {
                 (false, true) => FormatVersion::V2,
                 (false, false) => FormatVersion::V1,
             },
+            has_report_log: record.has_log,
         })
     }
 

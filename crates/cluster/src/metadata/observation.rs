@@ -53,6 +53,9 @@ pub(crate) struct NodeReport {
     /// See [`crate::report_log::LogWriter::list_unlogged_epochs`].
     #[serde(default, with = "asterism_storage::since_v6")]
     pub unlogged_epochs: BTreeSet<Epoch>,
+    /// See [`crate::rebuild::list_unrecorded_lengths`].
+    #[serde(default, with = "asterism_storage::since_v6")]
+    pub stream_lengths: crate::rebuild::EpochLengths,
 }
 
 /// A node's contribution to the health verdict.
@@ -110,6 +113,8 @@ pub(crate) struct Observations<'a> {
     pub logged_metadata: Option<&'a Metadata>,
     /// True unless the observer leads, and its last operation on the report log has succeeded.
     pub is_log_unproven: bool,
+    /// See [`crate::rebuild::Replayer::list_checked_generations`].
+    pub checked_generations: BTreeSet<(Epoch, u32)>,
 }
 
 /// The latest times that a majority of the metadata group has reached.

@@ -14,9 +14,10 @@ use serde::{Deserialize, Serialize};
 
 use super::controller::create_epoch;
 use super::{
-    Change, EpochRecord, Gap, GapCheck, GapCheckState, Metadata, Observations, ShardRecord,
+    Change, EpochRecord, Gap, GapCheck, GapCheckState, LogChange, Metadata, Observations,
+    ShardRecord,
 };
-use crate::history::Dependencies;
+use crate::history::{Dependencies, StreamLength};
 use crate::ids::{GenerationId, RaftGroupId};
 use crate::message::GenerationIds;
 
@@ -54,6 +55,9 @@ pub(crate) struct RebuildRecord {
     /// See [`EpochRecord::get_unreplayed_bytes`].
     #[serde(default, with = "asterism_storage::since_v6")]
     unreplayed_bytes: Option<u64>,
+    /// The state before [`ReplayState::RestartDue`], while only a lost majority is the reason for it.
+    #[serde(default, with = "asterism_storage::since_v6")]
+    state_before_loss: Option<ReplayState>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -122,6 +126,9 @@ pub(crate) enum RebuildChange {
     RestoreGaps(Vec<Gap>),
     RequestChecks(Epoch),
     UpdateGapCheck(GapCheck),
+    /// Like `RecordLoss`, if the remaining replicas are intact. They stay if the log turns out to have
+    /// a gap before the restart, and `recover` then continues from them.
+    RecordLostMajority(Loss),
 }
 
 impl EpochRecord {
@@ -188,6 +195,17 @@ impl EpochRecord {
 
     pub fn is_restart_due(&self) -> bool {
         self.get_replay_state() == ReplayState::RestartDue
+    }
+
+    /// Returns whether a gap would cancel the restart that is due.
+    pub fn may_cancel_restart(&self) -> bool {
+        self.rebuild.state_before_loss.is_some()
+    }
+
+    /// Returns whether [`Self::may_cancel_restart`] has held.
+    pub(super) fn cancel_restart(&mut self) -> bool {
+        let state = self.rebuild.state_before_loss.take();
+        state.map(|state| self.rebuild.state = state).is_some()
     }
 
     pub fn is_rebuilding(&self) -> bool {
@@ -349,6 +367,7 @@ impl Metadata {
     pub(super) fn apply_rebuild_change(&mut self, change: RebuildChange) -> Result<(), String> {
         match change {
             RebuildChange::RecordLoss(loss) => self.record_loss(loss),
+            RebuildChange::RecordLostMajority(loss) => self.record_lost_majority(loss),
             RebuildChange::Restart(epoch, id, planned) => {
                 self.generation += 1;
                 let (generation, version) = (self.generation, self.version);
@@ -374,7 +393,21 @@ impl Metadata {
             }
             RebuildChange::RestoreGaps(gaps) => gaps.iter().for_each(|gap| self.restore_gap(gap)),
             RebuildChange::RecordProgress(progress) => {
-                (self.get_epoch_mut(progress.id.epoch)?).record_progress(&progress);
+                let supports_v6 = self.supports_v6();
+                let record = self.get_epoch_mut(progress.id.epoch)?;
+                record.record_progress(&progress);
+                // The next rebuild must find these objects too, and no entry of a shard names them.
+                for (&stream, &object_count) in &record.rebuild.replayed_counts {
+                    if supports_v6 && object_count > 0 {
+                        record
+                            .log
+                            .apply_change(LogChange::RaiseLength(StreamLength {
+                                stream,
+                                generation: record.generation,
+                                object_count,
+                            }));
+                    }
+                }
             }
             RebuildChange::RecordClosedIntake(loss) => {
                 if self.get_epoch_mut(loss.epoch)?.is_replaying() {
@@ -404,6 +437,30 @@ impl Metadata {
         }
     }
 
+    /// Returns the change for a `loss` of a shard's majority.
+    pub fn plan_lost_majority(&self, loss: Loss) -> RebuildChange {
+        match self.supports_v6() {
+            true => RebuildChange::RecordLostMajority(loss),
+            false => RebuildChange::RecordLoss(loss),
+        }
+    }
+
+    pub(super) fn record_lost_majority(&mut self, loss: Loss) {
+        let record = self.epochs.get(&loss.epoch);
+        let Some(record) = record.filter(|record| record.generation == loss.generation) else {
+            return;
+        };
+        // With a gap, the caller has found no replica that is worth keeping.
+        let state_before_loss = match record.is_restart_due() {
+            true => record.rebuild.state_before_loss,
+            false => (record.is_rebuildable() && record.is_fully_logged())
+                .then_some(record.rebuild.state),
+        };
+        self.record_loss(loss);
+        (self.epochs.entry(loss.epoch))
+            .and_modify(|record| record.rebuild.state_before_loss = state_before_loss);
+    }
+
     pub(super) fn record_loss(&mut self, loss: Loss) {
         let record = self.epochs.get_mut(&loss.epoch);
         let Some(record) = record.filter(|record| record.generation == loss.generation) else {
@@ -411,6 +468,7 @@ impl Metadata {
         };
         if record.is_rebuildable() {
             (record.rebuild.state, record.rebuild.percent) = (ReplayState::RestartDue, 0);
+            record.rebuild.state_before_loss = None;
         } else {
             record.has_lost_reports = true;
             record.is_incomplete |= record.state != EpochState::Closed && loss.is_inconsistent;
@@ -448,7 +506,7 @@ pub(super) fn plan_lost_majorities(
     });
     let changes = losses.map(|(epoch, record)| {
         tracing::error!(%epoch, "a shard has lost most of its replicas; rebuilding the epoch");
-        Change::Rebuild(RebuildChange::RecordLoss(Loss {
+        Change::Rebuild(metadata.plan_lost_majority(Loss {
             epoch,
             generation: record.generation,
             is_inconsistent: true,
@@ -468,7 +526,10 @@ pub(super) fn plan_restarts(
         (observations.nodes.iter()).filter(|(node, _)| metadata.members.contains_key(node));
     let are_disks_known = nodes.all(|(&node, own)| metadata.is_current_disk(node, own.disk_id));
     let epochs = metadata.iterate_live_epochs();
-    let epochs = epochs.filter(|(_, record)| record.is_restart_due() && are_disks_known);
+    let epochs = epochs.filter(|&(epoch, record)| {
+        let is_checked = (observations.checked_generations).contains(&(epoch, record.generation));
+        record.is_restart_due() && are_disks_known && (is_checked || !metadata.supports_v6())
+    });
     let changes = epochs.map(|(epoch, record)| {
         // Every group keeps its shard, so a reader's cursor stays valid.
         let mut metadata = metadata.clone();

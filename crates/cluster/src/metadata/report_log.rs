@@ -12,6 +12,7 @@ use asterism_report_log::StreamId;
 use serde::{Deserialize, Serialize};
 
 use super::Metadata;
+use crate::history::StreamLength;
 
 /// It is empty once the epoch is closed.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,7 +24,7 @@ pub(crate) struct LogRecord {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct StreamRecord {
-    /// The writer raises it with each change, so a delayed request undoes no later one.
+    /// A writer of release 0.4.0-dev raises it with each change, so a delayed request undoes no later one.
     pub revision: u64,
     pub generation: u32,
     /// The store has had at least this many objects of the stream.
@@ -33,11 +34,15 @@ pub(crate) struct StreamRecord {
     pub has_gap: bool,
 }
 
-/// A collector proposes these from any version of the metadata, so each applies to any state.
+/// These are planned from any version of the metadata, so each applies to any state.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum LogChange {
+    /// Only release 0.4.0-dev proposes it.
     UpdateStream(StreamId, StreamRecord),
-    RecordPermanentGap { generation: u32 },
+    RecordPermanentGap {
+        generation: u32,
+    },
+    RaiseLength(StreamLength),
 }
 
 impl LogRecord {
@@ -52,13 +57,24 @@ impl LogRecord {
             .for_each(|change| self.apply_change(change));
     }
 
-    fn apply_change(&mut self, change: LogChange) {
+    pub(super) fn apply_change(&mut self, change: LogChange) {
         match change {
             LogChange::UpdateStream(stream, update) => {
-                let former = self.get_stream(stream);
-                if former.is_none_or(|former| former.revision < update.revision) {
-                    self.streams.insert(stream, update);
+                let record = self.streams.entry(stream).or_insert(update);
+                let object_count = record.object_count.max(update.object_count);
+                if record.revision < update.revision {
+                    *record = update;
                 }
+                record.object_count = object_count;
+            }
+            LogChange::RaiseLength(length) => {
+                let update = StreamRecord {
+                    revision: 0,
+                    generation: length.generation,
+                    object_count: length.object_count,
+                    has_gap: false,
+                };
+                self.apply_change(LogChange::UpdateStream(length.stream, update));
             }
             LogChange::RecordPermanentGap { generation } => {
                 self.permanent_gap = Some(generation.min(self.permanent_gap.unwrap_or(generation)));
@@ -68,6 +84,11 @@ impl LogRecord {
 
     pub fn get_stream(&self, stream: StreamId) -> Option<StreamRecord> {
         self.streams.get(&stream).copied()
+    }
+
+    /// Returns whether the recorded length of the stream is at least `length`.
+    pub fn contains(&self, length: &StreamLength) -> bool {
+        (self.get_stream(length.stream)).is_some_and(|own| own.object_count >= length.object_count)
     }
 
     /// Iterates over the number of objects that the store must have of each stream.
@@ -138,15 +159,21 @@ impl Metadata {
         let closes_earlier_gap = matches!(change, LogChange::UpdateStream(stream, update)
             if !update.has_gap && update.generation < record.generation
                 && record.log.get_stream(stream).is_some_and(|former| former.has_gap));
+        // A node that was down during a rebuild can know of objects that its replay has not found.
+        let has_unreplayed_object = matches!(&change, LogChange::RaiseLength(length)
+            if length.generation < record.generation && !record.log.contains(length)
+                && length.object_count > record.get_replayed_count(length.stream));
+        record.has_lost_reports |= has_unreplayed_object && !record.awaits_final_replay();
         record.log.apply_change(change);
         let has_gap = record.log.has_gap();
         // Any open gap marks an unverified epoch, so only the last one needs a replay. A slow store
         // opens and closes gaps faster than a scan ends, and each request restarts the scan.
         let closes_last_gap = record.is_unverified() && had_gap && !has_gap;
+        let is_restart_cancelled = has_gap && record.cancel_restart();
         if has_gap && !had_gap {
             self.record_outage();
         }
-        if closes_earlier_gap || closes_last_gap {
+        if closes_earlier_gap || closes_last_gap || has_unreplayed_object || is_restart_cancelled {
             self.request_replay(epoch);
         }
     }

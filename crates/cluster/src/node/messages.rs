@@ -232,6 +232,7 @@ impl Node {
                 intake,
                 is_deferrable,
                 key_positions,
+                source,
             } => {
                 replicas.check_intake_space(&self.disk, group, DiskUse::Reports)?;
                 let metrics = &self.sync.metadata().ok_or(Unavailable::NotReady)?.metrics;
@@ -240,6 +241,7 @@ impl Node {
                     intake,
                     is_deferrable,
                     key_positions,
+                    source,
                 };
                 (replicas.wake_replica(group)?).handle_intake(context, caller, metrics, request)?;
             }
@@ -340,6 +342,9 @@ impl Node {
                 (replicas.wake_replica(input.group)?)
                     .propose_replay_input(context, caller, metrics, input)?
             }
+            Request::CommitSecrets { group, secrets } => replicas
+                .wake_replica(group)?
+                .propose_secrets(caller, secrets)?,
             Request::CommitRebuild(change) => replicas
                 .wake_replica(RaftGroupId::Metadata)?
                 .propose_changes(Some(caller), &[Change::Rebuild(change)])?,
@@ -350,6 +355,7 @@ impl Node {
                 (replicas.wake_replica(RaftGroupId::Metadata)?)
                     .propose_changes(Some(caller), &Vec::from_iter(changes))?
             }
+            Request::CallStore(request) => self.start_forwarded_call(caller, request)?,
             Request::OpenSnapshot(group) => {
                 Uploader::open_snapshot(context, replicas, caller, group)?
             }
@@ -467,7 +473,7 @@ impl Node {
                 self.sync
                     .finish_fetch(known_version, metadata_result.is_ok());
             }
-            Continuation::LogRecord => self.log_writer.finish_commit(context, &response),
+            Continuation::StoreCall(call_id) => self.finish_forwarded_call(call_id, response),
             Continuation::ResultUpload(id) => {
                 self.facts.handle_node_response(context, id, response)
             }
@@ -573,6 +579,7 @@ impl Node {
             ping.rollback = self
                 .rollback
                 .create_rollback_ping(borrow_rollback_scope!(self), receiver);
+            ping.store_location = (self.context.store_calls.location_check).create_ping(receiver);
             self.context.send_message(receiver, Message::Ping(ping));
         }
     }

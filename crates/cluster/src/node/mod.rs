@@ -93,6 +93,7 @@ macro_rules! borrow_rebuild_inputs {
             replicas: &$node.replicas,
             key_positions: &$node.intakes.key_positions,
             log_writer: &$node.log_writer,
+            disk: &$node.disk,
         }
     };
 }
@@ -146,7 +147,7 @@ impl Node {
         let state = stored.state;
         let mut peers = PeerTable::new(context.node_id, state.cluster_version);
         peers.publish_addresses(&mut context, &state.addresses);
-        let replicas = ReplicaSet::new(stored.logs, stored.recovered_logs);
+        let replicas = ReplicaSet::new(stored.logs, stored.recovered_logs, stored.stream_lengths);
         let positions = replicas.get_log_positions();
         Ok(Self {
             rollback: RollbackDetector::new(

@@ -1,9 +1,14 @@
 //! Routes each response of the report log's store to the component that has requested it.
 
-use asterism_report_log::StoreResponse;
+use std::collections::BTreeMap;
+
+use asterism_cluster_api::{NodeId, Unavailable};
+use asterism_report_log::{StoreError, StoreRequest, StoreResponse};
 
 use super::Node;
+use crate::calls::Continuation;
 use crate::facts::objects::Snapshot;
+use crate::message::{Caller, Request, Response};
 use crate::rebuild::RebuildCall;
 use crate::store_calls::{StoreContinuation, StoreResult};
 
@@ -34,7 +39,69 @@ impl Node {
         let pings = self.peers.iterate_store_pings(now_ms);
         let pings = Vec::from_iter(pings.filter(|_| context.has_report_log || is_enabled));
         (context.store_calls.access).observe_peers(&pings, !context.has_report_log, now_ms);
+        context.store_calls.is_unconfigured = !context.has_report_log;
+        self.context.store_calls.proxy = self.select_store_proxy();
+        self.poll_location_check();
         self.poll_store_calls();
+    }
+
+    pub(super) fn start_forwarded_call(
+        &mut self,
+        caller: Caller,
+        request: StoreRequest,
+    ) -> Result<(), Unavailable> {
+        if !self.context.has_report_log {
+            return Err(Unavailable::ReportLog);
+        }
+        (self.context).call_store(request, StoreContinuation::Forwarded(caller));
+        Ok(())
+    }
+
+    pub(super) fn finish_forwarded_call(&mut self, call_id: u64, response: Response) {
+        let result = match response {
+            Response::Store(result) => result,
+            other => Err(other.get_failure().to_string()),
+        };
+        let result = result.map_err(|error| StoreError(format!("through a peer: {error}")));
+        self.handle_store_result(call_id, result);
+    }
+
+    fn select_store_proxy(&self) -> Option<NodeId> {
+        let now_ms = self.context.now_ms();
+        let has_access = |&node: &NodeId| {
+            let ping = self.peers.get_ping(node, now_ms);
+            ping.is_some_and(|(ping, _)| ping.store.has_access())
+                && self.peers.can_reach(node, now_ms)
+                && !self.sync.is_removed(node)
+        };
+        let needs_proxy = self.context.store_calls.access.needs_proxy(now_ms);
+        needs_proxy.then(|| self.peers.iterate_nodes().find(has_access))?
+    }
+
+    fn poll_location_check(&mut self) {
+        let (now_ms, context) = (self.context.now_ms(), &mut self.context);
+        let metadata = self.sync.metadata().or(self.state.metadata_copy.metadata());
+        let Some(metadata) = metadata.filter(|_| context.has_report_log) else {
+            return;
+        };
+        let nodes = (metadata.members.keys().copied()).filter(|&node| node != context.node_id);
+        let pings = BTreeMap::from_iter(nodes.map(|node| {
+            let ping = self.peers.get_ping(node, now_ms);
+            (node, ping.and_then(|(ping, _)| ping.store_location))
+        }));
+        let (own_marker, calls) = (
+            (context.node_id, self.rollback.boot_id()),
+            &mut context.store_calls,
+        );
+        (calls.location_check).observe_peers(
+            own_marker,
+            calls.owner_check.has_passed(),
+            &pings,
+            now_ms,
+        );
+        while let Some((call, request)) = context.store_calls.location_check.poll_request(now_ms) {
+            context.call_store(request, StoreContinuation::Location(call));
+        }
     }
 
     fn poll_store_calls(&mut self) {
@@ -49,12 +116,30 @@ impl Node {
         }
         let context = &mut self.context;
         (context.store_calls).start_due_calls(now_ms, &mut context.actions);
+        for (proxy, call_id, request) in context.store_calls.take_forwarded_attempts() {
+            context.call_node(
+                proxy,
+                Request::CallStore(request),
+                Continuation::StoreCall(call_id),
+            );
+        }
     }
 
     fn route_store_response(&mut self, continuation: StoreContinuation, response: StoreResponse) {
         let now_ms = self.context.now_ms();
         match continuation {
             StoreContinuation::OwnerCheck => self.continue_owner_check(response),
+            StoreContinuation::Location(call) => {
+                let check = &mut self.context.store_calls.location_check;
+                if let Some(request) = check.handle_response(call, response, now_ms) {
+                    (self.context).call_store(request, StoreContinuation::Location(call));
+                }
+                self.poll_location_check();
+                self.peers.request_pings();
+            }
+            StoreContinuation::Forwarded(caller) => {
+                (self.context).send_response(caller, Response::Store(Ok(response)))
+            }
             StoreContinuation::Probe => {
                 (self.context.store_calls.access).finish_probe(Ok(()), now_ms);
             }
@@ -74,7 +159,7 @@ impl Node {
                 self.continue_download(download_id, Some(response));
             }
             StoreContinuation::Rebuild(call) => {
-                if let RebuildCall::Secrets(id) = call {
+                if let RebuildCall::Secrets(id) | RebuildCall::PendingSecrets(id, _) = call {
                     self.log_writer.record_stream(id);
                 }
                 let inputs = super::borrow_rebuild_inputs!(self);
@@ -96,6 +181,9 @@ impl Node {
             StoreContinuation::Recovery { run_id } => self.continue_recovery(run_id, Err(error)),
             StoreContinuation::Download { download_id } => {
                 self.continue_download(download_id, None);
+            }
+            StoreContinuation::Forwarded(caller) => {
+                (self.context).send_response(caller, Response::Store(Err(error)))
             }
             _ => unreachable!("the call is repeated until it succeeds"),
         }

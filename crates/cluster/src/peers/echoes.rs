@@ -307,6 +307,7 @@ mod tests {
                 intake: intake.clone(),
                 is_deferrable: true,
                 key_positions: Default::default(),
+                source: None,
             };
             let messages = [&batches[0], &batches[2]].map(|batch| Message::Batch {
                 epoch: Epoch::new(0),

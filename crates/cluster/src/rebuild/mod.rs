@@ -8,11 +8,14 @@
 //! |---|---|---|
 //! | `coordinator`, `plan`, `barrier` | The metadata leader | Assigns the objects, and ends the replay |
 //! | `worker`, `sealed_intake` | Each node; in a rebuild, each with a collector | Reads objects and commits their reports |
-//! | `secrets` | Each shard's leader | Logs the revealed secrets |
+//! | `lengths` | The metadata leader | Records how long each stream is, and checks that before a rebuild |
+//! | `pending_secrets`, `secrets` | Each shard's leader | Logs the recovered secrets |
 //! | This one | Each shard's leader | Checks the positions that a replay has recorded |
 
 mod barrier;
 mod coordinator;
+mod lengths;
+mod pending_secrets;
 mod plan;
 mod sealed_intake;
 mod secrets;
@@ -27,6 +30,7 @@ use asterism_report_log::{ObjectId, StoreResponse, StreamId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::lengths::{EpochLengths, list_unrecorded_lengths};
 use crate::calls::Continuation;
 use crate::context::Context;
 use crate::event::Reply;
@@ -99,6 +103,12 @@ pub(crate) enum RebuildCall {
     Secrets(ObjectId),
     /// A failed check proves this loss.
     Check(Loss),
+    PendingSecrets(ObjectId, pending_secrets::SecretCall),
+    CommitLengths,
+    /// Looks for the last object of a stream.
+    FindEnd {
+        search_id: u64,
+    },
 }
 
 pub(crate) struct RebuildInputs<'a> {
@@ -107,6 +117,7 @@ pub(crate) struct RebuildInputs<'a> {
     pub replicas: &'a ReplicaSet,
     pub key_positions: &'a KeyPositions,
     pub log_writer: &'a crate::report_log::LogWriter,
+    pub disk: &'a crate::disk_monitor::DiskMonitor,
 }
 
 impl RebuildInputs<'_> {
@@ -130,6 +141,8 @@ pub(crate) struct Replayer {
     coordinator: coordinator::Coordinator,
     worker: worker::Worker,
     secrets: secrets::SecretWriter,
+    pending_secrets: pending_secrets::PendingSecretWriter,
+    lengths: lengths::LengthRecorder,
     check_interval: Interval,
 }
 
@@ -137,6 +150,8 @@ impl Replayer {
     pub fn handle_tick(&mut self, context: &mut Context, inputs: &RebuildInputs) {
         self.coordinator.handle_tick(context, inputs);
         self.secrets.handle_tick(context, inputs);
+        self.pending_secrets.handle_tick(context, inputs);
+        self.lengths.handle_tick(context, inputs);
         context.store_calls.cancel_calls(|own| match *own {
             StoreContinuation::Rebuild(RebuildCall::Scan { run_id }) => {
                 !self.coordinator.has_run(run_id)
@@ -145,6 +160,12 @@ impl Replayer {
                 !self.worker.has_task(task_id)
             }
             StoreContinuation::Rebuild(RebuildCall::Secrets(id)) => !self.secrets.has_stream(id),
+            StoreContinuation::Rebuild(RebuildCall::FindEnd { search_id }) => {
+                !self.lengths.has_search(search_id)
+            }
+            StoreContinuation::Rebuild(RebuildCall::PendingSecrets(id, _)) => {
+                !self.pending_secrets.has_stream(id)
+            }
             _ => false,
         });
         if (self.check_interval).poll_due(context.now_ms(), CHECK_INTERVAL_MS) {
@@ -156,6 +177,11 @@ impl Replayer {
     pub fn list_unreadable_epochs(&self) -> BTreeSet<Epoch> {
         let objects = self.coordinator.iterate_unreadable_objects();
         objects.map(|(epoch, _)| epoch).collect()
+    }
+
+    /// Lists the epochs, each with its generation, whose replicas a rebuild may delete.
+    pub fn list_checked_generations(&self) -> BTreeSet<(Epoch, u32)> {
+        self.lengths.list_checked_generations()
     }
 
     pub fn list_causes(&self, sync: &MetadataSync) -> Vec<Cause> {
@@ -217,7 +243,12 @@ impl Replayer {
                     context.report_loss(loss);
                 }
             }
-            RebuildCall::Scan { .. } | RebuildCall::Read { .. } => {
+            RebuildCall::PendingSecrets(id, call) => {
+                self.pending_secrets
+                    .handle_response(context, inputs, (id, call), response)
+            }
+            RebuildCall::CommitLengths => self.lengths.finish_commit(),
+            RebuildCall::Scan { .. } | RebuildCall::Read { .. } | RebuildCall::FindEnd { .. } => {
                 unreachable!("a call to the store")
             }
         }
@@ -238,6 +269,13 @@ impl Replayer {
                 (self.worker).handle_read_response(context, inputs, (task_id, id), response);
             }
             RebuildCall::Secrets(id) => self.secrets.handle_write(context, inputs, id),
+            RebuildCall::FindEnd { search_id } => {
+                self.lengths.handle_search_response(search_id, &response)
+            }
+            RebuildCall::PendingSecrets(id, call) => {
+                self.pending_secrets
+                    .handle_store_response(context, inputs, (id, call), response)
+            }
             _ => unreachable!("a call to a node"),
         }
     }

@@ -34,10 +34,7 @@ impl ReplayPlan {
     /// `record` must be from before the scan that has found `ends`.
     pub fn new(record: &EpochRecord, ends: &BTreeMap<StreamId, StreamEnd>) -> Self {
         let (mut pending, mut positions) = (VecDeque::new(), Dependencies::default());
-        // Only an object with secrets needs no commit.
-        let has_secrets =
-            |end: &StreamEnd| (end.summary.as_ref()).is_ok_and(|own| own.uncommitted.is_empty());
-        let secret_streams = ends.iter().filter(|(_, end)| has_secrets(end));
+        let secret_streams = ends.iter().filter(|(_, end)| end.has_secrets);
         let secret_streams = BTreeSet::from_iter(secret_streams.map(|(&stream, _)| stream));
         let mut intake_sizes_bytes = BTreeMap::new();
         let mut streams = Vec::from_iter(ends);

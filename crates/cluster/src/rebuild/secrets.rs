@@ -1,7 +1,8 @@
-//! Writes the secrets that this node's shard leaders have revealed to the report log.
+//! The objects that hold secrets, and their writer for the epochs that release 0.4.0-dev has created.
 //!
 //! They form streams like the reports, so a replay finds, orders and checks them in the same way.
-//! No reveal waits for this, because an outage of the store must not stop one.
+//! The shards of those epochs create a row at once, and this writer logs its secret afterwards. Later
+//! epochs use [`super::pending_secrets`].
 
 use std::collections::BTreeMap;
 
@@ -39,6 +40,33 @@ pub(super) fn has_secrets(header: &ObjectHeader) -> bool {
 pub(super) fn open_secrets(id: ObjectId, epoch_key: &[u8; 32], object: Bytes) -> Option<Vec<u8>> {
     let (_, frames) = open_object(id, epoch_key, object).ok()?;
     Some(Vec::from_iter(parse_batch(&frames).ok()?).concat())
+}
+
+pub(super) fn create_secret_object(
+    id: ObjectId,
+    summary: StreamSummary,
+    epoch_key: [u8; 32],
+    pages: &[Bytes],
+) -> StoreRequest {
+    let mut frames = Vec::new();
+    for frame in pages.concat().chunks(FRAME_BYTES) {
+        append_to_batch(&mut frames, frame);
+    }
+    let header = ObjectHeader {
+        id,
+        metric_count: 0,
+        intake_size: None,
+        summary,
+    };
+    StoreRequest::Create {
+        key: id.format_key(),
+        content: UnsealedObject {
+            header,
+            epoch_key,
+            batches: vec![frames.into()],
+        }
+        .seal(),
+    }
 }
 
 #[derive(Default)]
@@ -137,7 +165,8 @@ impl SecretWriter {
 
 fn get_writable_record<'a>(inputs: &RebuildInputs<'a>, epoch: Epoch) -> Option<&'a EpochRecord> {
     let record = inputs.sync.metadata()?.epochs.get(&epoch)?;
-    (record.is_logged() && record.state < EpochState::Closing).then_some(record)
+    (record.is_logged() && !record.has_v6_rules && record.state < EpochState::Closing)
+        .then_some(record)
 }
 
 impl SecretStream {
@@ -188,29 +217,9 @@ impl SecretStream {
                 continuation,
             );
         }
-        let header = ObjectHeader {
-            id,
-            metric_count: 0,
-            intake_size: None,
-            summary: StreamSummary::new(self.generation),
-        };
-        let create_request = move || {
-            let mut frames = Vec::new();
-            for frame in secrets.concat().chunks(FRAME_BYTES) {
-                append_to_batch(&mut frames, frame);
-            }
-            StoreRequest::Create {
-                key: id.format_key(),
-                content: UnsealedObject {
-                    header,
-                    epoch_key,
-                    batches: vec![frames.into()],
-                }
-                .seal(),
-            }
-        };
+        let summary = StreamSummary::new(self.generation);
         context.call_store_with(
-            create_request,
+            move || create_secret_object(id, summary, epoch_key, &secrets),
             StoreContinuation::Rebuild(RebuildCall::Secrets(id)),
         );
     }

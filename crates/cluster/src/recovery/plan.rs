@@ -12,7 +12,9 @@ use asterism_storage::FormatVersion;
 use super::{Generation, NodeSurvey, Promotion, ReplicaSurvey};
 use crate::facts::{LoggedFacts, objects::Snapshot};
 use crate::ids::RaftGroupId;
-use crate::metadata::{EpochRecord, Loss, MergeError, Metadata, RecoveryChanges, ResultId};
+use crate::metadata::{
+    EpochRecord, Loss, MergeError, Metadata, RebuildChange, RecoveryChanges, ResultId,
+};
 
 /// What the operator asked for.
 #[derive(Clone, Default)]
@@ -61,7 +63,7 @@ pub(crate) enum Step {
     RecoverMetadata(ReplicaSurvey),
     Commit(RecoveryChanges),
     /// A logged epoch has lost a shard's majority.
-    Rebuild(Loss),
+    Rebuild(RebuildChange),
     /// Has the survivor of each lost shard.
     RecoverEpoch(Epoch, BTreeMap<ShardId, ReplicaSurvey>),
 }
@@ -369,7 +371,9 @@ impl Surveys {
                         && survivor.is_some_and(|own| own.last_entry > (0, 0)))
                         && record.is_rebuildable() =>
                 {
-                    return self.plan_rebuild(epoch).map(Step::Rebuild);
+                    let (metadata, loss) =
+                        (self.find_newest_metadata()?, self.plan_rebuild(epoch)?);
+                    return Some(Step::Rebuild(metadata.plan_lost_majority(loss)));
                 }
                 GroupCondition::Lost(Some(survivor)) => {
                     drop(survivors.insert(shard, survivor.clone()))

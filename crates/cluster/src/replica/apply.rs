@@ -90,7 +90,7 @@ impl ApplyQueue {
             "entries must commit in order"
         );
         self.committed_index = index;
-        if kind != EntryKind::Intake {
+        if !matches!(kind, EntryKind::Intake | EntryKind::StreamLength) {
             self.apply_trigger_index = index;
         }
         if matches!(

@@ -376,7 +376,11 @@ impl Consensus {
     fn commit_entry(&mut self, entry: &Entry) {
         self.history.record_entry(entry);
         match EntryKind::from_raft(entry) {
-            EntryKind::Empty | EntryKind::Command | EntryKind::Intake | EntryKind::History => {}
+            EntryKind::Empty
+            | EntryKind::Command
+            | EntryKind::Intake
+            | EntryKind::History
+            | EntryKind::StreamLength => {}
             EntryKind::CloseIntake => self.state.phase = self.state.phase.max(Phase::IntakeClosed),
             EntryKind::Freeze => self.state.phase = Phase::Frozen,
             EntryKind::Membership => {

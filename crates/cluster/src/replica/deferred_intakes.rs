@@ -10,12 +10,12 @@ use bytes::Bytes;
 use super::Replica;
 use super::exchange_schedule::Urgency;
 use crate::context::Context;
-use crate::history::Dependencies;
+use crate::history::{Dependencies, StreamLength};
 use crate::message::{Caller, Response};
 
 #[derive(Default)]
 pub(super) struct DeferredIntakes {
-    intakes: Vec<(Caller, Bytes)>,
+    intakes: Vec<(Caller, Bytes, Option<StreamLength>)>,
     size_bytes: u64,
     /// Those of all `intakes`. Proposing them earlier would cost a commit of its own.
     key_positions: Dependencies,
@@ -27,6 +27,7 @@ pub(crate) struct IntakeRequest {
     pub intake: Bytes,
     pub is_deferrable: bool,
     pub key_positions: Dependencies,
+    pub source: Option<StreamLength>,
 }
 
 impl DeferredIntakes {
@@ -39,7 +40,7 @@ impl DeferredIntakes {
     }
 
     pub fn fail_all(&mut self, context: &mut Context) {
-        for (caller, _) in std::mem::take(self).intakes {
+        for (caller, ..) in std::mem::take(self).intakes {
             context.send_response(caller, Response::Failed(Unavailable::NoQuorum));
         }
     }
@@ -59,6 +60,7 @@ impl Replica {
             intake,
             is_deferrable,
             key_positions,
+            source,
         } = request;
         if !is_deferrable {
             self.channels.schedule.refill_tokens();
@@ -74,7 +76,7 @@ impl Replica {
                 caller,
                 metrics,
                 metric_count,
-                Command::Intake(intake),
+                (Command::Intake(intake), source),
             );
         }
         (self
@@ -83,17 +85,17 @@ impl Replica {
         .ok_or(Unavailable::NoQuorum)?;
         self.deferred_intakes.key_positions.merge(&key_positions);
         self.deferred_intakes.size_bytes += intake.len() as u64;
-        self.deferred_intakes.intakes.push((caller, intake));
+        self.deferred_intakes.intakes.push((caller, intake, source));
         Ok(())
     }
 
     pub(super) fn propose_deferred_intakes(&mut self, context: &mut Context) {
         let deferred = std::mem::take(&mut self.deferred_intakes);
         let positions_result = self.propose_key_positions(&deferred.key_positions);
-        for (caller, intake) in deferred.intakes {
+        for (caller, intake, source) in deferred.intakes {
             // `handle_intake` has defined its metrics in this term.
             let result = positions_result.and_then(|()| {
-                self.propose_intake(context, caller, &[], 0, Command::Intake(intake))
+                self.propose_intake(context, caller, &[], 0, (Command::Intake(intake), source))
             });
             if let Err(cause) = result {
                 context.send_response(caller, Response::Failed(cause));

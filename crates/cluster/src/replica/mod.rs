@@ -241,13 +241,16 @@ impl Replica {
                 Decision::Commit(entry, state, history) => {
                     let kind = EntryKind::from_raft(entry);
                     self.apply_queue.record_commit(entry.index, kind, state);
-                    if kind == EntryKind::Intake {
+                    // Of a shard's commands, only secrets have a caller.
+                    let is_command = kind == EntryKind::Command && self.group.epoch().is_some();
+                    if kind == EntryKind::Intake || is_command {
                         let position = history.timelines.find_position(entry.index);
                         (self.requests).complete_intake(
                             context,
                             self.group,
                             entry.index,
-                            state.phase,
+                            state.phase == Phase::Open
+                                || is_command && state.phase != Phase::Frozen,
                             position,
                         );
                     }

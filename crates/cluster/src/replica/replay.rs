@@ -47,6 +47,12 @@ impl Replica {
             true => Command::Secrets(input.payload),
             false => Command::Intake(input.payload),
         };
-        self.propose_intake(context, caller, metrics, input.metric_count, command)
+        self.propose_intake(
+            context,
+            caller,
+            metrics,
+            input.metric_count,
+            (command, None),
+        )
     }
 }

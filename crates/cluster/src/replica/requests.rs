@@ -9,7 +9,7 @@ use asterism_shard::{Command, Position, ShardQuery};
 use super::Replica;
 use crate::checkpoint::Phase;
 use crate::context::Context;
-use crate::history::CheckRequest;
+use crate::history::{CheckRequest, StreamLength};
 use crate::ids::RaftGroupId;
 use crate::job::{Read, ReadQuery};
 use crate::log::EntryKind;
@@ -34,14 +34,15 @@ pub(super) struct PendingRequests {
 }
 
 impl Replica {
-    /// Proposes reports or secrets that use the first `metric_count` of `metrics`.
+    /// Proposes reports or secrets that use the first `metric_count` of `metrics`. `source` ends with
+    /// the object of the report log that has them, unless the metadata has its length.
     pub fn propose_intake(
         &mut self,
         context: &mut Context,
         caller: Caller,
         metrics: &[Metric],
         metric_count: u32,
-        command: Command,
+        (command, source): (Command, Option<StreamLength>),
     ) -> Result<(), Unavailable> {
         if self.consensus.state.phase != Phase::Open {
             context.send_response(caller, Response::IntakeClosed);
@@ -53,6 +54,9 @@ impl Replica {
         self.channels
             .define_metrics(&mut self.consensus, &self.progress, metrics, metric_count)
             .ok_or(Unavailable::NoQuorum)?;
+        if let Some(length) = source {
+            (self.consensus.propose_stream_length(length)).ok_or(Unavailable::NoQuorum)?;
+        }
         let entry = command.encode();
         let index = self
             .consensus
@@ -60,6 +64,20 @@ impl Replica {
             .ok_or(Unavailable::NoQuorum)?;
         self.requests.proposals.insert(index, caller);
         self.channels.record_intake();
+        Ok(())
+    }
+
+    /// Proposes pending secrets. They need neither credit nor an open intake, because the backlog and
+    /// the close wait for them.
+    pub fn propose_secrets(
+        &mut self,
+        caller: Caller,
+        secrets: bytes::Bytes,
+    ) -> Result<(), Unavailable> {
+        let entry = Command::Secrets(secrets).encode();
+        let index = (self.consensus.propose_entry(EntryKind::Command, entry))
+            .ok_or(Unavailable::NoQuorum)?;
+        self.requests.proposals.insert(index, caller);
         Ok(())
     }
 
@@ -172,17 +190,18 @@ impl Replica {
 }
 
 impl PendingRequests {
-    /// Answers the intake at `index`. Log order decides whether it precedes the close.
+    /// Answers the intake or the secrets at `index`. Log order decides whether an intake precedes the
+    /// close, so that it `is_applied`.
     pub fn complete_intake(
         &mut self,
         context: &mut Context,
         group: RaftGroupId,
         index: u64,
-        phase: Phase,
+        is_applied: bool,
         position: Option<Position>,
     ) {
         let response = match (group, position) {
-            _ if phase != Phase::Open => Response::IntakeClosed,
+            _ if !is_applied => Response::IntakeClosed,
             (RaftGroupId::Shard(_, shard), Some(position)) if position.index == index => {
                 Response::IntakeCommitted(shard, position)
             }

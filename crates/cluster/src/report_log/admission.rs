@@ -5,6 +5,7 @@ use asterism_protocol::Epoch;
 
 use crate::context::Context;
 use crate::event::Reply;
+use crate::history::StreamLength;
 use crate::ids::RaftGroupId;
 use crate::ingest::{Intake, RoutingInputs};
 use crate::metadata::EpochRecord;
@@ -51,9 +52,10 @@ impl PendingIntake {
         self.submission.timeout > REQUEST_TIMEOUT
     }
 
-    pub fn create_intake(&self, deadline_ms: u64) -> Intake {
+    pub fn create_intake(&self, deadline_ms: u64, source: Option<StreamLength>) -> Intake {
         Intake {
             deadline_ms,
+            source,
             epoch: self.submission.epoch,
             generation: self.submission.generation,
             metric_count: self.submission.metric_count,

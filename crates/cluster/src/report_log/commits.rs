@@ -9,6 +9,7 @@ use asterism_shard::{Position, ShardId};
 
 use super::admission::PendingIntake;
 use crate::event::Reply;
+use crate::history::StreamLength;
 use crate::ingest::{Intake, IntakeResult};
 
 /// The outcome of an intake that is not committed, although a replay of the log may count it.
@@ -43,21 +44,21 @@ impl ReleasedIntakes {
 
     /// Releases an intake of an epoch without a log.
     pub fn push_unlogged(&self, mut pending: PendingIntake) {
-        let intake = pending.create_intake(pending.get_deadline_ms());
+        let intake = pending.create_intake(pending.get_deadline_ms(), None);
         self.push_intake(intake, move |result| pending.answer_caller(result.outcome));
     }
 
-    /// Releases what is left of the `intake_count` intakes of the object at `sequence`. The object's
+    /// Releases what is left of the `intake_count` intakes of the last object of `source`. The object's
     /// positions enter `summary` once all of them are committed.
     pub fn push_object(
         &self,
         intakes: Vec<PendingIntake>,
-        (sequence, intake_count): (u64, usize),
+        (source, intake_count): (StreamLength, usize),
         summary: &Rc<RefCell<StreamSummary>>,
         now_ms: u64,
     ) {
         let commits = Rc::new(RefCell::new(ObjectCommits {
-            sequence,
+            sequence: source.object_count - 1,
             summary: summary.clone(),
             remaining_count: intake_count,
             positions: Vec::new(),
@@ -65,12 +66,12 @@ impl ReleasedIntakes {
         for mut pending in intakes {
             let (commits, released) = (commits.clone(), self.clone());
             let late_intake = (pending.is_overdue(now_ms))
-                .then(|| pending.create_intake(now_ms + LATE_COMMIT_TIMEOUT_MS));
+                .then(|| pending.create_intake(now_ms + LATE_COMMIT_TIMEOUT_MS, Some(source)));
             if !pending.has_caller() {
                 released.push_late_intake(late_intake, commits);
                 continue;
             }
-            let intake = pending.create_intake(pending.get_deadline_ms());
+            let intake = pending.create_intake(pending.get_deadline_ms(), Some(source));
             self.push_intake(intake, move |result| {
                 if result.outcome == IntakeOutcome::Accepted {
                     commits.borrow_mut().record_commit(result);

@@ -17,8 +17,8 @@ use super::fence::{Fence, Marker};
 use super::key_object::KeyObject;
 use super::store_client::LogCall;
 use super::stream::{CheckResult, Stream, StreamScope};
+use crate::history::StreamLength;
 use crate::ingest::BACKPRESSURE_DELAY_MS;
-use crate::metadata::{LogChange, LogRecord};
 use crate::store_calls::StoreContinuation;
 
 /// The most writes of one epoch that run at once. It bounds the memory that an outage occupies.
@@ -103,9 +103,6 @@ impl EpochWriter {
             || self.is_key_missing()
         {
             self.advance_intakes(scope);
-        }
-        for stream in &mut self.streams {
-            stream.update_record(scope.min_count_ms, scope.context.now_ms());
         }
     }
 
@@ -211,9 +208,8 @@ impl EpochWriter {
             .min(now_ms + MAX_BURST_MS + SUSTAINED_INTERVAL_MS);
     }
 
-    /// Lists what the metadata must commit for the streams.
-    pub fn list_changes(&self, log: &LogRecord) -> impl Iterator<Item = LogChange> {
-        (self.streams.iter()).filter_map(|stream| stream.find_change(log))
+    pub fn iterate_stream_lengths(&self) -> impl Iterator<Item = StreamLength> {
+        (self.streams.iter()).filter_map(|stream| stream.released_length)
     }
 }
 

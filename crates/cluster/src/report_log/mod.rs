@@ -16,7 +16,6 @@ mod fence;
 mod key_object;
 mod store_client;
 mod stream;
-mod stream_record;
 mod writer;
 
 pub(crate) use store_client::LogCall;

@@ -23,10 +23,10 @@ use super::commits::{ReleasedIntakes, UNKNOWN_OUTCOME};
 use super::fence::{Fence, Marker};
 use super::key_object::KeyObject;
 use super::store_client::{LogCall, StoreClient};
-use super::stream_record::DesiredRecord;
 use crate::context::Context;
+use crate::history::StreamLength;
 use crate::ingest::RoutingInputs;
-use crate::metadata::{LogChange, LogRecord, Metadata};
+use crate::metadata::Metadata;
 use crate::store_calls::StoreContinuation;
 use crate::tuning::TICK_INTERVAL_MS;
 
@@ -44,7 +44,8 @@ pub(super) struct Stream {
     logged_count: u64,
     /// The size of the intakes of all objects so far.
     intake_bytes: u64,
-    record: DesiredRecord,
+    /// Ends with the last object whose intakes were released.
+    pub released_length: Option<StreamLength>,
 }
 
 /// The last object, until it has passed the check.
@@ -74,8 +75,6 @@ pub(super) struct StreamScope<'a> {
     pub metadata: &'a Metadata,
     pub store: &'a mut StoreClient,
     pub released: &'a ReleasedIntakes,
-    /// No stream records its length before this time.
-    pub min_count_ms: u64,
 }
 
 impl Stream {
@@ -86,7 +85,7 @@ impl Stream {
             write: None,
             logged_count: 0,
             intake_bytes: 0,
-            record: DesiredRecord::new(generation),
+            released_length: None,
         }
     }
 
@@ -187,7 +186,12 @@ impl Stream {
             }
             (Stage::Finished, _) => {
                 let intakes = std::mem::take(&mut write.intakes);
-                let object = (id.sequence, write.intake_count);
+                let length = StreamLength::new(id, self.summary.borrow().generation);
+                // An object without intakes may follow the scan of a rebuild or a close.
+                if !intakes.is_empty() {
+                    self.released_length = Some(length);
+                }
+                let object = (length, write.intake_count);
                 let now_ms = scope.context.now_ms();
                 let duration_ms = (scope.context.tick_count - write.start_tick) * TICK_INTERVAL_MS;
                 let has_timeout = !intakes.iter().all(PendingIntake::has_caller);
@@ -197,16 +201,6 @@ impl Stream {
             }
             _ => {}
         }
-    }
-
-    pub fn update_record(&mut self, min_count_ms: u64, now_ms: u64) {
-        (self.record).update_record(self.logged_count, min_count_ms, now_ms);
-    }
-
-    /// Returns what the metadata must commit for this stream.
-    pub fn find_change(&self, log: &LogRecord) -> Option<LogChange> {
-        let update = self.record.get_update(log.get_stream(self.id))?;
-        Some(LogChange::UpdateStream(self.id, update))
     }
 }
 

@@ -1,4 +1,4 @@
-//! Assigns each intake to the writer of its epoch, and connects those to the store and the metadata.
+//! Assigns each intake to the writer of its epoch, and connects those to the store.
 
 use std::collections::BTreeSet;
 
@@ -12,13 +12,11 @@ use super::commits::ReleasedIntakes;
 use super::epoch_writer::EpochWriter;
 use super::store_client::{LogCall, StoreClient};
 use super::stream::StreamScope;
-use super::stream_record::COUNT_INTERVAL_MS;
-use crate::calls::Continuation;
 use crate::context::Context;
 use crate::event::Reply;
+use crate::history::StreamLength;
 use crate::ingest::{IntakeRouter, RoutingInputs};
 use crate::job::{BacklogFiles, BacklogOutcome};
-use crate::message::{Request, Response};
 use crate::metadata::Metadata;
 use crate::metadata_sync::MetadataSync;
 use crate::peers::PeerTable;
@@ -29,11 +27,6 @@ pub(crate) struct LogWriter {
     store: StoreClient,
     backlog: Backlog,
     released: ReleasedIntakes,
-    /// True from a request to the metadata group until this node has read its effect.
-    is_committing: bool,
-    /// The streams' lengths wait for this time after the disks were full. A drain then has little
-    /// space, and each change of the metadata uses some.
-    min_count_ms: u64,
 }
 
 /// The measurements of a node's writer of the report log.
@@ -56,8 +49,6 @@ impl LogWriter {
             store: StoreClient::default(),
             backlog: Backlog::new(backlog),
             released: ReleasedIntakes::default(),
-            is_committing: false,
-            min_count_ms: 0,
         }
     }
 
@@ -98,9 +89,6 @@ impl LogWriter {
         router: &mut IntakeRouter,
     ) {
         let now_ms = context.now_ms();
-        if inputs.disk.is_cluster_full() {
-            self.min_count_ms = now_ms + COUNT_INTERVAL_MS;
-        }
         if let Some(metadata) = inputs.sync.metadata() {
             let mut scope = StreamScope {
                 context,
@@ -108,13 +96,11 @@ impl LogWriter {
                 metadata,
                 store: &mut self.store,
                 released: &self.released,
-                min_count_ms: self.min_count_ms,
             };
             (self.writers.iter_mut()).for_each(|writer| writer.poll_writes(&mut scope));
             (self.writers)
                 .retain(|writer| writer.has_callers() || !metadata.is_closed(writer.epoch));
             self.backlog.poll_backlog(context, metadata);
-            self.commit_changes(context, metadata);
         } else {
             let refusal = Some(IntakeOutcome::Unavailable(Unavailable::NotReady));
             (self.writers.iter_mut()).for_each(|writer| writer.refuse_intakes(refusal, now_ms));
@@ -128,28 +114,10 @@ impl LogWriter {
         self.store.handle_tick(context, metadata);
     }
 
-    fn commit_changes(&mut self, context: &mut Context, metadata: &Metadata) {
-        if self.is_committing {
-            return;
-        }
-        let mut changes = Vec::new();
-        for writer in &self.writers {
-            if let Some(record) = metadata.epochs.get(&writer.epoch) {
-                changes.extend((writer.list_changes(&record.log)).map(|own| (writer.epoch, own)));
-            }
-        }
-        if !changes.is_empty() {
-            self.is_committing = true;
-            context.call_with_retries(Request::CommitLog(changes), Continuation::LogRecord);
-        }
-    }
-
-    /// The streams act on the metadata alone, so a commit is followed by a read.
-    pub fn finish_commit(&mut self, context: &mut Context, response: &Response) {
-        self.is_committing = matches!(response, Response::Committed);
-        if self.is_committing {
-            context.call_with_retries(Request::ReadMetadata, Continuation::LogRecord);
-        }
+    /// Iterates over the streams of this process, each up to the last object that a shard may have.
+    pub fn iterate_stream_lengths(&self) -> impl Iterator<Item = (Epoch, StreamLength)> {
+        (self.writers.iter())
+            .flat_map(|writer| std::iter::repeat(writer.epoch).zip(writer.iterate_stream_lengths()))
     }
 
     pub fn handle_store_response(

@@ -206,7 +206,9 @@ fn create_empty_response(query: &ShardQuery) -> ShardResponse {
         ShardQuery::Rows { .. } => ShardResponse::Rows(Default::default()),
         ShardQuery::KeyFeed { .. } => ShardResponse::KeyFeed(Default::default()),
         ShardQuery::DeltaProgress => ShardResponse::DeltaProgress(Default::default()),
-        ShardQuery::Secrets { .. } => ShardResponse::Secrets(Default::default()),
+        ShardQuery::Secrets { .. } | ShardQuery::PendingSecrets { .. } => {
+            ShardResponse::Secrets(Default::default())
+        }
         ShardQuery::SealedSizes => ShardResponse::SealedSizes(Vec::new()),
         ShardQuery::BarrierProgress => ShardResponse::BarrierProgress {
             channels: Default::default(),

@@ -14,7 +14,7 @@ use crate::event::Reply;
 use crate::facts::FactLoader;
 use crate::ids::RaftGroupId;
 use crate::message::{Request, Response};
-use crate::metadata::{Loss, RecoveryChanges};
+use crate::metadata::{RebuildChange, RecoveryChanges};
 use crate::metadata_sync::MetadataSync;
 use crate::peers::PeerTable;
 use crate::recovery::{
@@ -265,7 +265,7 @@ impl RecoveryCoordinator {
                     Ok(changes) => {
                         // Survivors that contradict each other could only freeze.
                         if let Some(loss) = changes.stopped_epoch.and(surveys.plan_rebuild(epoch)) {
-                            return self.commit_loss(context, run, loss);
+                            return self.commit_loss(context, run, RebuildChange::RecordLoss(loss));
                         }
                         let promotions = plan_promotions(epoch, &survivors, &changes);
                         self.commit_changes(context, run, changes, promotions);
@@ -321,7 +321,7 @@ impl RecoveryCoordinator {
                 context.call_node(node, request, Continuation::None);
                 self.schedule_round(context, run);
             }
-            Ok(Step::Rebuild(loss)) => self.commit_loss(context, run, loss),
+            Ok(Step::Rebuild(change)) => self.commit_loss(context, run, change),
             Ok(Step::RecoverEpoch(epoch, _))
                 if surveys.plan_rebuild(epoch).is_some()
                     && context.now_ms() + RECOVERY_TIMEOUT_MS < run.deadline_ms + GAP_WAIT_MS =>
@@ -354,9 +354,12 @@ impl RecoveryCoordinator {
         }
     }
 
-    fn commit_loss(&mut self, context: &mut Context, run: Run, loss: Loss) {
+    fn commit_loss(&mut self, context: &mut Context, run: Run, change: RebuildChange) {
         let run_id = self.insert_stage(context, run, Stage::Committing(Vec::new()), 1);
-        context.call_with_retries(loss.into(), Continuation::Recovery { run_id, index: 0 });
+        context.call_with_retries(
+            Request::CommitRebuild(change),
+            Continuation::Recovery { run_id, index: 0 },
+        );
     }
 
     /// The epoch is marked before any survivor serves it, so an interruption cannot hide a loss.

@@ -46,6 +46,7 @@ impl Inspector<'_> {
             generations: self.replicas.list_generations(),
             link_penalty: self.peers.link_penalty(),
             store: (self.context.store_calls.access).create_ping(self.now_ms()),
+            store_location: None,
             report: None,
             rollback: Default::default(),
         };
@@ -141,6 +142,9 @@ impl Inspector<'_> {
             .chain(self.log_writer.iterate_stored_epochs(self.sync))
             .collect(),
             unlogged_epochs: self.log_writer.list_unlogged_epochs(),
+            stream_lengths: self.sync.metadata().map_or_else(BTreeMap::new, |metadata| {
+                crate::rebuild::list_unrecorded_lengths(metadata, self.replicas, self.log_writer)
+            }),
             confirmed_ms: self.clock.get_confirmed_ms(),
             disk_failure_ms: self.disk.get_failure_duration_ms(self.now_ms()),
             has_paused_shards: self.disk.should_pause_shards(),
@@ -204,6 +208,7 @@ impl Inspector<'_> {
             time,
             logged_metadata: self.facts.get_logged_metadata(),
             is_log_unproven: !self.facts.is_log_proven(),
+            checked_generations: self.replayer.list_checked_generations(),
             ..Observations::default()
         };
         let rebuild_delay_ms = self.context.config.rebuild_delay_s.saturating_mul(1000);

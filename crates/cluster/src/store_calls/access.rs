@@ -106,6 +106,13 @@ impl StoreAccess {
         self.is_isolated
     }
 
+    /// Returns whether a peer should execute the requests of a leader on this node.
+    pub fn needs_proxy(&self, now_ms: u64) -> bool {
+        let is_probe_hung = matches!(self.probe, Probe::Running { start_ms }
+            if now_ms >= start_ms + ISOLATION_DELAY_MS);
+        self.is_isolated || is_probe_hung && self.proven_ms.is_none()
+    }
+
     /// Returns false if a peer has proven its access, and this node has not.
     pub fn may_request_leadership(&self) -> bool {
         !self.has_peer_access || self.is_proven_since(0)

@@ -19,7 +19,7 @@ use crate::{Profile, Scenario};
 const EPOCH: Epoch = Epoch::new(0);
 
 /// Returns a cluster that has taken reports for 8 s of an epoch of 90 s.
-fn start_loaded_cluster(seed: u64, storage_node_count: u16) -> Simulation {
+pub(super) fn start_loaded_cluster(seed: u64, storage_node_count: u16) -> Simulation {
     start_loaded_epoch(seed, storage_node_count, 90)
 }
 
@@ -45,7 +45,7 @@ fn get_rebuild_percent(status: &ClusterStatus) -> Option<u8> {
 
 impl Simulation {
     /// Unlike `run_recovery`, it lets no report be lost and no count fall.
-    fn recover_exactly(&mut self, lost_nodes: &[NodeId]) {
+    pub(super) fn recover_exactly(&mut self, lost_nodes: &[NodeId]) {
         self.run_for(OUTAGE_MS);
         let id = *self.hosts.keys().last().unwrap();
         self.run_until("the recovery succeeds", 60_000, |simulation| {
@@ -54,19 +54,19 @@ impl Simulation {
         });
     }
 
-    fn lose_shard_majorities(&mut self) {
+    pub(super) fn lose_shard_majorities(&mut self) {
         VICTIMS
             .into_iter()
             .for_each(|id| self.damage_logs(id, "epochs"));
     }
 
-    fn get_generation(&mut self) -> u32 {
+    pub(super) fn get_generation(&mut self) -> u32 {
         let process = self.select_ready_process().unwrap();
         self.get_process_mut(process).unwrap().view.epochs[&EPOCH].generation
     }
 
     /// Returns the objects of [`EPOCH`] that have reports.
-    fn list_report_objects(&self) -> Vec<ObjectId> {
+    pub(super) fn list_report_objects(&self) -> Vec<ObjectId> {
         let objects = self.store.memory.objects.iter();
         let headers = objects
             .filter_map(|(key, object)| decode_header(ObjectId::parse_key(key)?, object).ok());
@@ -74,19 +74,19 @@ impl Simulation {
         headers.map(|header| header.id).collect()
     }
 
-    fn wait_for_rebuild(&mut self) {
+    pub(super) fn wait_for_rebuild(&mut self) {
         self.wait_for_status("the rebuild ends", 60_000, |status| {
             get_rebuild_percent(status).is_none()
         });
     }
 
-    fn wait_for_final_results(&mut self) {
+    pub(super) fn wait_for_final_results(&mut self) {
         self.wait_for_status("the epoch closes", 120_000, |status| {
             status.epochs[0].state == EpochState::Closed
         });
     }
 
-    fn finish_exact_run(mut self) {
+    pub(super) fn finish_exact_run(mut self) {
         self.stop_faults();
         self.verify_final_state();
         assert!(self.summary.row_count > 0 && !self.is_incomplete(EPOCH));
@@ -316,6 +316,7 @@ fn rebuilt_shards_have_the_revealed_secrets_without_their_shares() {
         simulation.store.memory.objects.remove(&id.format_key());
     }
     simulation.lose_shard_majorities();
+    simulation.damage_logs(SURVIVOR, "epochs");
     simulation.recover_exactly(&[]);
     simulation.wait_for_rebuild();
     simulation.run_for(2000);

@@ -156,9 +156,10 @@ fn each_acknowledged_report_is_logged_and_later_objects_have_its_position() {
         assert_eq!(simulation.count_unlogged_reports(), 0);
     }
     let (headers, _) = simulation.read_log();
-    let collector_headers = headers.values().filter(|header| header.id.sequence > 10);
-    assert_eq!(collector_headers.clone().count(), simulation.hosts.len());
-    for ObjectHeader { id, summary, .. } in collector_headers {
+    let last_headers = headers.values().filter(|header| header.id.sequence > 10);
+    let collector_headers = last_headers.clone().filter(|own| own.metric_count > 0);
+    assert_eq!(collector_headers.count(), simulation.hosts.len());
+    for ObjectHeader { id, summary, .. } in last_headers {
         let uncommitted = Vec::from_iter(summary.uncommitted.iter().cloned().flatten());
         assert_eq!(uncommitted.last(), Some(&id.sequence));
         assert!(uncommitted.len() <= 3, "{uncommitted:?}");

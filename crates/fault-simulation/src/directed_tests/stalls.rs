@@ -213,10 +213,15 @@ fn run_until_step_down() -> Simulation {
     simulation.start_clients();
     let slow_leader = Some(NodeId(1));
     assert!(list_leaders(&simulation.fetch_status().unwrap()).contains(&slow_leader));
-    // The load needs about 48 bytes per ms, and the links must be slower for a queue to build up.
-    let limits = [2, 3, 4].map(|id| ((NodeId(1), NodeId(id)), 32));
-    simulation.network.link_bytes_per_ms.extend(limits);
     (0..8).for_each(|_| simulation.send_new_reports());
+    // The links must be slower than the load for a queue to build up. That load depends on the epoch's
+    // random key, which assigns the popular values to the shards.
+    simulation.run_for(10_000);
+    simulation.network.link_sent_bytes.clear();
+    simulation.run_for(10_000);
+    let load_bytes_per_ms = simulation.network.link_sent_bytes[&(NodeId(1), NodeId(2))] / 10_000;
+    let limits = [2, 3, 4].map(|id| ((NodeId(1), NodeId(id)), load_bytes_per_ms * 2 / 3));
+    simulation.network.link_bytes_per_ms.extend(limits);
     simulation.wait_for_status("node 1 has stepped down", 240_000, |status| {
         !list_leaders(status).contains(&slow_leader)
     });

@@ -31,6 +31,8 @@ pub(crate) struct Network {
     pub sent_bytes: usize,
     /// The part of `sent_bytes` that has left its sender's zone.
     pub cross_zone_bytes: usize,
+    /// The part of `sent_bytes` on the data connections of each directed link.
+    pub link_sent_bytes: BTreeMap<(NodeId, NodeId), u64>,
     /// The arrival time of the last frame of each connection.
     last_arrival_ms: BTreeMap<(NodeId, NodeId, TrafficClass), u64>,
 }
@@ -65,6 +67,10 @@ impl Simulation {
         hasher.update(&frame);
         self.summary.trace_checksum = hasher.finalize();
         self.network.sent_bytes += frame.len();
+        if class != TrafficClass::Control {
+            let link_bytes = self.network.link_sent_bytes.entry((source, destination));
+            *link_bytes.or_default() += frame.len() as u64;
+        }
         if get_zone_index(source) != get_zone_index(destination) {
             self.network.cross_zone_bytes += frame.len();
         }

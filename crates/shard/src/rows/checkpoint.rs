@@ -159,6 +159,7 @@ mod tests {
     #[test]
     fn large_table_survives_incremental_checkpoints_and_count_log_rewrites() {
         let router = Router::new(&ShardIdentity {
+            has_report_log: false,
             version: asterism_storage::FormatVersion::CURRENT,
             epoch: Epoch::new(1),
             shard: ShardId(0),

@@ -218,6 +218,7 @@ mod tests {
     #[test]
     fn query_of_many_unsorted_rows_sorts_only_its_range() {
         let identity = ShardIdentity {
+            has_report_log: false,
             version: asterism_storage::FormatVersion::CURRENT,
             epoch: Epoch::new(0),
             shard: ShardId(0),

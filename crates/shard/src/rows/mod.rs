@@ -286,6 +286,7 @@ mod tests {
     fn row_indexes_spill() {
         const BUDGET_BYTES: usize = 8 << 20;
         let router = Router::new(&ShardIdentity {
+            has_report_log: false,
             version: FormatVersion::CURRENT,
             epoch: Epoch::new(0),
             shard: ShardId(0),
@@ -319,6 +320,7 @@ mod tests {
     fn spilled_rows_are_found_counted_sorted_and_restored() -> Result<()> {
         const ROW_COUNT: usize = 200_000;
         let router = Router::new(&ShardIdentity {
+            has_report_log: false,
             version: FormatVersion::CURRENT,
             epoch: Epoch::new(0),
             shard: ShardId(0),

@@ -4,6 +4,7 @@
 //! reads it back from the store. No layer is stored after its group's row exists.
 
 mod opener;
+mod pending_secrets;
 mod retry_queue;
 mod reveal;
 mod schedule;
@@ -15,6 +16,7 @@ use asterism_sealed_store::{GroupKey, RecordBuffer, SealedStore};
 use asterism_storage::Result;
 
 use self::opener::LayerOpener;
+pub(crate) use self::pending_secrets::PendingSecrets;
 pub(crate) use self::retry_queue::RetryQueue;
 pub(crate) use self::schedule::RevealSchedule;
 pub(crate) use self::search_queue::SearchQueue;
@@ -36,6 +38,7 @@ pub(crate) struct Tally {
     pub referenced_row_count: usize,
     epoch: Epoch,
     has_bounded_reveals: bool,
+    has_pending_secrets: bool,
     router: Router,
     opener: LayerOpener,
     /// By metric index.
@@ -87,6 +90,7 @@ impl Tally {
             referenced_row_count: 0,
             epoch: identity.epoch,
             has_bounded_reveals: identity.has_bounded_reveals(),
+            has_pending_secrets: identity.has_pending_secrets(),
             router,
             opener: LayerOpener::new(router),
             summaries: Vec::new(),

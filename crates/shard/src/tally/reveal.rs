@@ -28,6 +28,8 @@ const READ_BYTES_PER_US: u64 = 1024;
 const RECORDS_PER_US: u64 = 2;
 /// Nominal cost of a recovery that corrected invalid shares, which reports no estimate of its own.
 const ERROR_CORRECTION_US: u64 = 2_000;
+/// The pending secrets of one command get the budget of an `Exchange` after this interval.
+const SECRETS_BUDGET_MS: u64 = 250;
 
 impl Tally {
     /// Handles a share that leaves the group of `message` `surplus_share_count` above its threshold.
@@ -38,6 +40,9 @@ impl Tally {
         surplus_share_count: u32,
         state: &mut ShardState,
     ) -> Result<()> {
+        if state.pending_secrets.contains(key.0) {
+            return Ok(());
+        }
         let is_first_attempt = surplus_share_count == 0;
         if !is_first_attempt && let Some(retries) = &mut state.retries {
             if !state.reveals.has_task(key.0) {
@@ -59,9 +64,12 @@ impl Tally {
         Ok(())
     }
 
-    /// Creates the row of each of `secrets` that has none, and queues the count of its stored layers.
+    /// Creates the row of each of `secrets` that has none, and counts its stored layers or queues that.
     pub fn apply_secrets(&mut self, secrets: &[u8], state: &mut ShardState) -> Result<()> {
         let (mut reader, indexes) = (Reader(secrets), MetricIndexes::new(&state.metrics));
+        if self.has_pending_secrets {
+            state.reveals.refill_budget(SECRETS_BUDGET_MS);
+        }
         while !reader.is_empty() {
             let secret = Secret::read(&mut reader, &indexes).and_then(|secret| {
                 let metric = &state.metrics[secret.group.metric_index as usize];
@@ -82,7 +90,10 @@ impl Tally {
                 break;
             };
             let group_key = self.router.hash_group(&group);
-            if self.rows.find_row(group_key, &group)?.is_some() {
+            let is_pending = state.pending_secrets.remove_secret(group_key.0);
+            if state.is_intake_closed && !is_pending
+                || self.rows.find_row(group_key, &group)?.is_some()
+            {
                 continue;
             }
             let recovered = RecoveredGroup {
@@ -92,10 +103,14 @@ impl Tally {
             };
             let row_index = self.rows.insert_row(&group, metric, prefix, &recovered)?;
             state.counters.row_count += 1;
-            (self.store).read_group(group_key, 0, 1, &mut self.stored_records)?;
-            if self.stored_records.iter().next().is_some() {
-                // A task that is queued already finds the row in its next step.
-                state.reveals.insert_task(RevealTask {
+            if !is_pending {
+                (self.store).read_group(group_key, 0, 1, &mut self.stored_records)?;
+            }
+            // A task that is queued already finds the row in its next step.
+            if (is_pending || self.stored_records.iter().next().is_some())
+                && state.reveals.activate_group(group_key.0)
+            {
+                let task = RevealTask {
                     key: group_key.0,
                     group,
                     prefix: prefix.to_vec(),
@@ -103,7 +118,11 @@ impl Tally {
                         row_index,
                         next_record_index: 0,
                     },
-                });
+                };
+                match is_pending && self.may_run_step(state, MAX_OUTPUT_BYTES) {
+                    true => self.run_step(task, state)?,
+                    false => state.reveals.enqueue_task(task),
+                }
             }
         }
         Ok(())
@@ -136,6 +155,17 @@ impl Tally {
         state.reveals.has_budget() && !(self.has_bounded_reveals && is_output_full())
     }
 
+    /// Returns whether the group `key` has a row or a pending secret.
+    pub(super) fn is_recovered(
+        &mut self,
+        key: GroupKeyBytes,
+        group: &TagGroupId,
+        state: &ShardState,
+    ) -> Result<bool> {
+        Ok(state.pending_secrets.contains(key)
+            || self.rows.find_row(GroupKey(key), group)?.is_some())
+    }
+
     /// Returns the nominal cost of the bytes of the chunk.
     pub(super) fn estimate_copy_us(&self) -> u64 {
         self.stored_records.iter().map(<[u8]>::len).sum::<usize>() as u64 / READ_BYTES_PER_US
@@ -160,7 +190,7 @@ impl Tally {
     ) -> Result<()> {
         let (key, group, attempt) = (retry.key, retry.group, &mut retry.attempt);
         // A logged secret has revealed the group since, and its task counts the layers.
-        if self.rows.find_row(GroupKey(key), &group)?.is_some() {
+        if self.is_recovered(key, &group, state)? {
             return Ok(());
         }
         let chunk = self.read_chunk(
@@ -322,13 +352,26 @@ impl Tally {
         self.publish_group(chunk, &recovered, state)
     }
 
-    /// Creates the group's row, and starts counting its stored layers.
+    /// Creates the group's row and starts counting its stored layers, or makes its secret pending.
     pub(super) fn publish_group(
         &mut self,
         chunk: &Chunk<'_>,
         recovered: &RecoveredGroup,
         state: &mut ShardState,
     ) -> Result<Option<RevealPhase>> {
+        if self.has_pending_secrets {
+            let mut encoded = Vec::new();
+            let secret = Secret {
+                group: chunk.group,
+                key: recovered.key.clone(),
+                prefix: chunk.prefix,
+                value: recovered.value.as_bytes(),
+            };
+            secret.write(&state.metrics, &mut encoded);
+            state.pending_secrets.insert_secret(chunk.key.0, encoded);
+            state.reveals.complete_task(chunk.key.0);
+            return Ok(None);
+        }
         let metric = &state.metrics[chunk.group.metric_index as usize];
         let row_index = (self.rows).insert_row(&chunk.group, metric, chunk.prefix, recovered)?;
         state.counters.row_count += 1;

@@ -198,11 +198,9 @@ impl RevealSchedule {
         Some(task)
     }
 
-    /// Enqueues `task`, unless its group has one.
-    pub(super) fn insert_task(&mut self, task: RevealTask) {
-        if self.active_groups.insert(task.key) {
-            self.enqueue_task(task);
-        }
+    /// Returns false if the group has a task. Otherwise the caller must run or enqueue one.
+    pub(super) fn activate_group(&mut self, key: GroupKeyBytes) -> bool {
+        self.active_groups.insert(key)
     }
 
     /// Records that the group of the new task `key` has failed before.

@@ -1,7 +1,6 @@
 //! Runs the steps of the deep searches.
 
 use asterism_protocol::SearchOutcome;
-use asterism_sealed_store::GroupKey;
 use asterism_storage::Result;
 
 use super::Tally;
@@ -46,7 +45,7 @@ impl Tally {
     ) -> Result<u64> {
         let (key, group, search) = (running.key, running.group, &mut running.search);
         // A further share or a logged secret has revealed the group since.
-        if self.rows.find_row(GroupKey(key), &group)?.is_some() {
+        if self.is_recovered(key, &group, state)? {
             return Ok(0);
         }
         let initial_work_us = search.work_us();

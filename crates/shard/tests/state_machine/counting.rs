@@ -207,6 +207,7 @@ fn split_intake_keeps_every_report_and_logs_each_sealed_layer_once() {
         shard_count: 4,
         hash_key: HASH_KEY,
         version: asterism_storage::FormatVersion::CURRENT,
+        has_report_log: false,
     };
     let mut fixture = Fixture::new(identity.shard_count, 8);
     for client in 0..200 {

@@ -23,6 +23,7 @@ const IDENTITY: ShardIdentity = ShardIdentity {
     shard_count: 2,
     hash_key: HASH_KEY,
     version: asterism_storage::FormatVersion::CURRENT,
+    has_report_log: false,
 };
 const EMPTY_EXCHANGE: Command = Command::Exchange {
     elapsed_ms: None,

@@ -321,6 +321,7 @@ impl ReplicatedShard {
             shard_count,
             hash_key: HASH_KEY,
             version,
+            has_report_log: false,
         };
         let follower_disk = Arc::new(MemoryDisk::new(seed));
         Self {

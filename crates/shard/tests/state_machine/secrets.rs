@@ -1,7 +1,9 @@
 //! The secrets of one set of shards reveal the same groups in another.
 
 use asterism_protocol::Share;
-use asterism_shard::{Command, ShardId, ShardIdentity, ShardQuery, ShardResponse, split_secrets};
+use asterism_shard::{
+    Command, LocalShards, ShardId, ShardIdentity, ShardQuery, ShardResponse, split_secrets,
+};
 use asterism_storage::FormatVersion;
 use rand::RngExt;
 
@@ -33,6 +35,7 @@ fn apply_secrets(fixture: &mut Fixture, secrets: &[u8]) {
         shard_count: fixture.shards.replicas.len() as u16,
         hash_key: HASH_KEY,
         version: FormatVersion::CURRENT,
+        has_report_log: false,
     };
     for (shard, part) in split_secrets(secrets, &identity, &fixture.metrics).unwrap() {
         let replica = &mut fixture.shards.replicas[usize::from(shard.0)];
@@ -88,4 +91,74 @@ fn secret_publishes_no_row_below_the_threshold() {
     apply_secrets(&mut fixture, &read_secrets(&mut original));
     fixture.submit_clients(0..49, &VALUES);
     assert_eq!(fixture.read_idle_rows(), Rows::new());
+}
+
+/// Returns shards of an epoch with a report log that have the reports of 50 clients.
+fn create_logged_fixture() -> Fixture {
+    let mut fixture = Fixture::new(3, 3);
+    fixture.shards = LocalShards::with_identity(ShardIdentity {
+        epoch: EPOCH,
+        shard: ShardId(0),
+        shard_count: 3,
+        hash_key: HASH_KEY,
+        version: FormatVersion::CURRENT,
+        has_report_log: true,
+    });
+    fixture.shards.define_metrics(&fixture.metrics);
+    fixture.submit_clients(0..50, &VALUES);
+    fixture
+}
+
+/// Runs the shards until they are idle, and reopens each from a checkpoint.
+fn read_pending_secrets(fixture: &mut Fixture) -> Vec<u8> {
+    fixture.shards.run_until_idle();
+    let query = ShardQuery::PendingSecrets { max_bytes: 1 << 20 };
+    let pages = fixture.shards.replicas.iter_mut().map(|replica| {
+        replica.commit_checkpoint();
+        replica.reopen_checkpoint();
+        replica.shard.take_new_batches();
+        match replica.shard.execute_query(&query) {
+            Ok(ShardResponse::Secrets(page)) => page.secrets,
+            other => panic!("{other:?}"),
+        }
+    });
+    Vec::from_iter(pages).concat()
+}
+
+#[test]
+fn group_of_a_logged_epoch_stays_sealed_until_its_secret_is_committed() {
+    let mut fixture = create_logged_fixture();
+    for depth in 0..3 {
+        let secrets = read_pending_secrets(&mut fixture);
+        // The group takes further shares meanwhile, valid or not.
+        let first_client = 100 * (depth as u64 + 1);
+        fixture.submit_edited(first_client..first_client + 10, &VALUES, |layers, rng| {
+            layers[0].share = Share(rng.random())
+        });
+        assert_eq!(read_pending_secrets(&mut fixture), secrets);
+        assert_eq!(fixture.shards.read_rows().len(), depth);
+        assert_eq!(fixture.shards.sum_counters().row_count, depth as u64);
+        apply_secrets(&mut fixture, &secrets);
+    }
+    assert_eq!(read_pending_secrets(&mut fixture), []);
+    fixture.close_epoch();
+    let expected = build_path_rows(&VALUES, [(80, 80); 3]);
+    assert_eq!(fixture.shards.read_rows(), expected);
+}
+
+#[test]
+fn close_waits_without_exchanges_for_the_secret_of_each_layer() {
+    let mut fixture = create_logged_fixture();
+    for replica in &mut fixture.shards.replicas {
+        replica.apply_command(Command::CloseIntake.encode());
+    }
+    for _ in 0..3 {
+        let secrets = read_pending_secrets(&mut fixture);
+        let mut replicas = fixture.shards.replicas.iter();
+        assert!(!replicas.all(|replica| replica.shard.get_progress().is_final));
+        apply_secrets(&mut fixture, &secrets);
+    }
+    fixture.close_epoch();
+    let expected = build_path_rows(&VALUES, [(50, 50); 3]);
+    assert_eq!(fixture.shards.read_rows(), expected);
 }

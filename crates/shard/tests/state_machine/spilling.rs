@@ -21,6 +21,7 @@ const IDENTITY: ShardIdentity = ShardIdentity {
     shard_count: 1,
     hash_key: HASH_KEY,
     version: FormatVersion::CURRENT,
+    has_report_log: false,
 };
 
 #[test]

@@ -5,7 +5,7 @@ use raft::eraftpb::{Message, MessageType};
 use rand::{RngExt, rngs::StdRng};
 
 use super::Consensus;
-use crate::history::{Dependencies, History, HistoryEntry, Timelines};
+use crate::history::{Dependencies, History, HistoryEntry, StreamLength, StreamLengths, Timelines};
 use crate::ids::ReplicaId;
 use crate::log::{EntryKind, LogTail};
 use crate::stored::encode_value;
@@ -17,6 +17,7 @@ pub(super) struct ProposedHistory {
     dependencies: Dependencies,
     /// The positions of input that has arrived, beyond `dependencies`.
     pending: Dependencies,
+    stream_lengths: StreamLengths,
 }
 
 impl Consensus {
@@ -68,6 +69,16 @@ impl Consensus {
             self.propose_entry(EntryKind::History, encode_value(&entry).into())?;
             let proposed = &mut self.proposed_history;
             (proposed.dependencies).merge(&std::mem::take(&mut proposed.pending));
+        }
+        Some(())
+    }
+
+    /// Must precede each entry that has content of the last object of `length`. Returns `None` if this
+    /// replica cannot propose now.
+    pub(in crate::replica) fn propose_stream_length(&mut self, length: StreamLength) -> Option<()> {
+        if !self.proposed_history.stream_lengths.contains(&length) {
+            self.propose_entry(EntryKind::StreamLength, encode_value(&length).into())?;
+            self.proposed_history.stream_lengths.extend([length]);
         }
         Some(())
     }

@@ -99,6 +99,7 @@ impl ReplicaSet {
         self.logs.retain(
             |log, _| !matches!(log, LogId::Epoch(epoch) if state.tombstone.contains(*epoch)),
         );
+        (self.retained_lengths).retain(|&epoch, _| !metadata.is_closed(epoch));
         self.removed_logs.retain(|&group, _| {
             metadata.is_live(group)
                 && group
@@ -116,6 +117,10 @@ impl ReplicaSet {
     ) {
         if let Some(mut replica) = self.replicas.remove(&group) {
             self.record_removed_log(group, replica.id, replica.get_log_tail());
+            if let Some(epoch) = group.epoch() {
+                let lengths = replica.consensus.compute_log_history().stream_lengths;
+                (self.retained_lengths.entry(epoch).or_default()).extend(lengths.iter());
+            }
             replica.stop(context);
         } else if let Some(record) = state.current.replicas.get(&group)
             && let Some(log) = self.recovered_logs.get(&(group, record.id))
@@ -144,6 +149,7 @@ impl ReplicaSet {
         self.logs.clear();
         self.recovered_logs.clear();
         self.removed_logs.clear();
+        self.retained_lengths.clear();
     }
 
     /// Replaces a replica whose data is damaged by an empty one with a new identity.

@@ -15,10 +15,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 
 use asterism_cluster_api::{NodeId, Unavailable};
+use asterism_protocol::Epoch;
 
 use super::Replica;
+use crate::history::StreamLength;
 use crate::ids::{LogId, LogPositions, RaftGroupId, ReplicaId};
 use crate::log::{LogTail, RecoveredLogs, SharedLog};
+use crate::rebuild::EpochLengths;
 use crate::recovery::Generation;
 
 /// Other components read it as a map of the running replicas. Only its methods add or remove one.
@@ -32,6 +35,8 @@ pub(crate) struct ReplicaSet {
     /// By group, the first identity and the most recent log of the replicas that this process has
     /// removed. They bound what the node can have acknowledged.
     removed_logs: BTreeMap<RaftGroupId, (ReplicaId, LogTail)>,
+    /// The lengths of streams that the replicas had at the start of the process, or at their removal.
+    retained_lengths: EpochLengths,
     activity: activity::Activity,
 }
 
@@ -44,13 +49,18 @@ impl Deref for ReplicaSet {
 }
 
 impl ReplicaSet {
-    pub fn new(logs: BTreeMap<LogId, SharedLog>, recovered_logs: RecoveredLogs) -> Self {
+    pub fn new(
+        logs: BTreeMap<LogId, SharedLog>,
+        recovered_logs: RecoveredLogs,
+        stream_lengths: EpochLengths,
+    ) -> Self {
         Self {
             replicas: BTreeMap::new(),
             logs,
             recovered_logs,
             manifest_reads: BTreeSet::new(),
             removed_logs: BTreeMap::new(),
+            retained_lengths: stream_lengths,
             activity: Default::default(),
         }
     }
@@ -99,6 +109,21 @@ impl ReplicaSet {
             .filter_map(|replica| Some((replica.group, replica.get_generation()?)))
             .filter(|&(_, generation)| generation > Generation::default())
             .collect()
+    }
+
+    /// Visits each length of a stream that a replica on this node names, or has named.
+    pub fn visit_stream_lengths(&self, mut visit: impl FnMut(Epoch, StreamLength)) {
+        for (&epoch, lengths) in &self.retained_lengths {
+            lengths.iter().for_each(|length| visit(epoch, length));
+        }
+        for (group, replica) in &self.replicas {
+            let Some(epoch) = group.epoch() else { continue };
+            // Without a leader, the replica does not learn that its last entries are committed.
+            let whole_history =
+                (replica.leader().is_none()).then(|| replica.consensus.compute_log_history());
+            let history = whole_history.as_ref().unwrap_or(&replica.consensus.history);
+            (history.stream_lengths.iter()).for_each(|length| visit(epoch, length));
+        }
     }
 
     pub fn get_log_positions(&self) -> LogPositions {

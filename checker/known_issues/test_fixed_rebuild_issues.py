@@ -1,4 +1,4 @@
-"""Rebuilds and restores that lose what the cluster had confirmed."""
+"""Former known issues of rebuilds that lost what the cluster had confirmed. These scenarios must pass."""
 
 import os
 import signal
@@ -11,9 +11,7 @@ from asterism_check.polling import wait_until
 
 from .conftest import DeploymentFactory
 from .deployment import METRIC, Deployment
-from .expectation import check_promise, known_issue
-
-pytestmark = known_issue
+from .expectation import check_promise
 
 
 def deliver_to_one_stream(deployment: Deployment) -> set[Path]:
@@ -34,22 +32,27 @@ def check_count_or_mark(deployment: Deployment) -> None:
     check_promise(counts == {"common": 100} or is_marked, f"100 clients became {counts} without a mark")
 
 
-def test_known_issue_rebuild_misses_the_loss_of_the_newest_objects(
+def test_survivor_stays_if_the_store_loses_the_newest_objects(
     create_deployment: DeploymentFactory,
 ) -> None:
-    """Node 3 still has every report when the rebuild starts."""
+    """Node 3 still has every report when a rebuild becomes due."""
     deployment = create_deployment()
     for path in deliver_to_one_stream(deployment):
         path.unlink()
     deployment.erase_shards(1, 2)
-    time.sleep(3)
-    check_count_or_mark(deployment)
+    wait_until(
+        lambda: any(cause["code"] == "report_log_gap" for cause in deployment.list_causes()),
+        "the log has a gap",
+    )
+    deployment.cluster.run_command("recover", "--yes")
+    counts, _ = deployment.wait_for_read()
+    check_promise(counts == {"common": 100}, f"node 3 had 100 clients, and the counts are {counts}")
 
 
-def test_known_issue_end_of_a_stream_is_never_recorded_after_a_restart(
+def test_end_of_a_stream_is_recorded_after_a_restart(
     create_deployment: DeploymentFactory,
 ) -> None:
-    """A running writer records the length of its stream within 60 s."""
+    """The log has the length of each stream within 60 s, whether or not its writer still runs."""
     deployment = create_deployment()
     paths = deliver_to_one_stream(deployment)
     deployment.nodes[1].kill_process(signal.SIGTERM)
@@ -62,7 +65,7 @@ def test_known_issue_end_of_a_stream_is_never_recorded_after_a_restart(
     check_count_or_mark(deployment)
 
 
-def test_known_issue_rebuild_seals_a_published_row_again(create_deployment: DeploymentFactory) -> None:
+def test_rebuild_keeps_each_published_row(create_deployment: DeploymentFactory) -> None:
     """A replay of either stream puts three invalid shares among the first 50 of each value."""
     deployment, values = create_deployment("--shard-count=1"), [f"value-{index}" for index in range(12)]
     deployment.start_servers()
@@ -74,7 +77,7 @@ def test_known_issue_rebuild_seals_a_published_row_again(create_deployment: Depl
 
     valid = [[report for value in values for report in deployment.seal_cohort(value, 25)] for _ in range(2)]
     invalid = [list(map(seal_invalid_report, values * 3)) for _ in range(2)]
-    # The write of this value's secret starts the interval of 2 s before the next write of secrets.
+    # A writer that logged secrets periodically would now wait for its next interval.
     deployment.deliver_cohort("first", 50, 1)
     wait_until(lambda: len(list(deployment.log_directory.glob("epochs/0/log/*"))) > 1, "a secret is logged")
     deployment.deliver_reports(valid[0], 1)
