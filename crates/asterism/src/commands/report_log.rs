@@ -95,11 +95,13 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         if new_config == ReportLogConfig::default() {
             new_config.directory = Some(directory.join(layout::REPORT_LOG_DIRECTORY));
         }
-        let former_configs = (node_directories.iter().zip(&configs)).filter_map(|(path, config)| {
-            let mut former = (config.report_log.clone()).filter(|own| !is_same_store(own, &section))?;
-            former.resolve_paths(path);
-            Some(former)
-        });
+        let former_configs =
+            (node_directories.iter().zip(&configs)).filter_map(|(path, config)| {
+                let mut former =
+                    (config.report_log.clone()).filter(|own| !is_same_store(own, &section))?;
+                former.resolve_paths(path);
+                Some(former)
+            });
         move_log(former_configs.collect(), &new_config, &node_keys).await?;
     }
     if is_local {

@@ -16,6 +16,8 @@ use super::{GroupDescriptor, RecoveredGroup, RecoveryAttempt};
 const MAX_DEPTH: usize = 5;
 /// About 2 s of work. It permits a depth of 5 up to the threshold 52, 4 up to 97, and 3 up to 291.
 const MAX_SUBSET_COUNT: u128 = 1 << 22;
+/// About 30 ms of work, which is a depth of 3 up to the threshold 71.
+const MAX_CHEAP_SUBSET_COUNT: u128 = 1 << 16;
 const STEP_WORK_NS: u64 = 2_000_000;
 
 /// Tries every subset of `threshold` of a group's first `threshold + depth` distinct shares.
@@ -49,6 +51,12 @@ impl DeepSearch {
             attempt: RecoveryAttempt::new(0),
             position: SearchPosition::default(),
         }
+    }
+
+    /// Returns whether a search to `depth` costs about as much as the decoding of a full window.
+    pub fn is_cheap(group: &GroupDescriptor<'_>, depth: u8) -> bool {
+        count_subsets(group.threshold(), usize::from(depth).min(MAX_DEPTH))
+            <= MAX_CHEAP_SUBSET_COUNT
     }
 
     /// Adds the record at [`Self::next_record_index`]. Returns false once the group has so many shares
@@ -90,13 +98,14 @@ impl DeepSearch {
 pub(super) fn select_depth(threshold: usize, share_count: usize, min_depth: usize) -> Option<u8> {
     let surplus_count = share_count.saturating_sub(threshold);
     let depth = (min_depth.max(MAX_EXCLUDED_COUNT + 1)).max(surplus_count / 2 + 1);
-    let count_subsets = || {
-        (1..=depth as u128).fold(1, |count, index| {
-            count * (threshold as u128 + index) / index
-        })
-    };
-    (depth <= surplus_count.min(MAX_DEPTH) && count_subsets() <= MAX_SUBSET_COUNT)
+    (depth <= surplus_count.min(MAX_DEPTH) && count_subsets(threshold, depth) <= MAX_SUBSET_COUNT)
         .then_some(depth as u8)
+}
+
+fn count_subsets(threshold: usize, depth: usize) -> u128 {
+    (1..=depth as u128).fold(1, |count, index| {
+        count * (threshold as u128 + index) / index
+    })
 }
 
 impl fmt::Debug for DeepSearch {

@@ -48,6 +48,31 @@ pub(super) fn search_subsets<T>(
     })
 }
 
+/// Returns the secret of each run of `threshold` consecutive `shares`, by Neville's algorithm. That of
+/// a run with a repeated `x` is arbitrary.
+pub(super) fn compute_run_secrets(
+    shares: &[Share],
+    threshold: usize,
+) -> Zeroizing<Vec<FieldElement>> {
+    let xs = Vec::from_iter(shares.iter().map(Share::x));
+    let mut secrets = Zeroizing::new(Vec::from_iter(shares.iter().map(Share::y)));
+    for distance in 1..threshold.min(shares.len()) {
+        let differences =
+            (xs.iter().zip(&xs[distance..])).map(|(&first, &last)| match first == last {
+                true => FieldElement::ONE,
+                false => last - first,
+            });
+        let mut inverses = Vec::from_iter(differences);
+        invert_all(&mut inverses);
+        for (index, inverse) in inverses.into_iter().enumerate() {
+            let (first, last) = (xs[index], xs[index + distance]);
+            secrets[index] = (last * secrets[index] - first * secrets[index + 1]) * inverse;
+        }
+        secrets.pop();
+    }
+    secrets
+}
+
 /// The secrets of the subsets of `threshold` shares, for any number of excluded ones.
 pub(super) struct SubsetSecrets {
     moments: Zeroizing<Vec<FieldElement>>,

@@ -6,7 +6,10 @@ use serde::{Deserialize, Serialize};
 
 use super::deep_search::select_depth;
 use super::interpolation::{Decoding, MAX_EXCLUDED_COUNT};
-use super::{GroupDescriptor, RecoveredGroup, RecoveryAttempt};
+use super::solver::Solver;
+use super::{
+    GroupDescriptor, MAX_INVALID_SHARE_COUNT, RECORD_SCAN_NS, RecoveredGroup, RecoveryAttempt,
+};
 
 /// What the failed attempts have shown about a group. It only saves work, so it can be
 /// replaced by the default at any time.
@@ -76,6 +79,35 @@ impl RepeatedAttempt {
     pub fn finish(&mut self, group: &GroupDescriptor<'_>) -> Option<RecoveredGroup> {
         self.hint.end_record_index = self.attempt.next_record_index;
         self.solve_window(group, Decoding::WithSquares)
+    }
+
+    /// Follows a failed [`Self::finish`]. Succeeds if the group has `threshold` valid shares, and up to
+    /// [`MAX_INVALID_SHARE_COUNT`] invalid ones that are consecutive.
+    pub fn exclude_burst(&mut self, group: &GroupDescriptor<'_>) -> Option<RecoveredGroup> {
+        let attempt = &mut self.attempt;
+        let surplus_count = attempt.window.len().saturating_sub(group.threshold());
+        if attempt.first_record_index > 0
+            || !(MAX_EXCLUDED_COUNT + 1..=MAX_INVALID_SHARE_COUNT).contains(&surplus_count)
+        {
+            return None;
+        }
+        Solver::new(group, &attempt.records, &mut attempt.work_ns)
+            .solve_around_burst(&attempt.window)
+    }
+
+    /// The number of distinct shares in the window.
+    pub fn share_count(&self) -> usize {
+        self.attempt.window.len()
+    }
+
+    /// Returns whether an earlier attempt has examined the record at [`Self::next_record_index`].
+    pub fn is_next_record_known(&self) -> bool {
+        self.attempt.next_record_index < self.hint.end_record_index
+    }
+
+    /// Returns the part of [`Self::work_us`] that `record_count` records take that add no share.
+    pub fn estimate_scan_us(record_count: u64) -> u64 {
+        record_count * RECORD_SCAN_NS / 1000
     }
 
     /// Returns the depth of a [`super::DeepSearch`] that can succeed although [`Self::finish`] has failed.

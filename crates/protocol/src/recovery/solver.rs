@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use super::interpolation::{Decoding, SubsetSecrets, decode_reed_solomon, search_subsets};
+use super::interpolation::{
+    Decoding, SubsetSecrets, compute_run_secrets, decode_reed_solomon, search_subsets,
+};
 use super::{GroupDescriptor, OpenedLayers, RecoveredGroup, WindowEntry, get_record};
 use crate::field::FieldElement;
 use crate::secret::{derive_key, derive_tag};
@@ -11,6 +13,8 @@ use crate::{LayerCipher, Share, split_record};
 
 // Nominal costs. They stand in for a clock, which would differ between replicas.
 const MULTIPLICATION_NS: u64 = 6;
+/// [`compute_run_secrets`] takes this many multiplications for each pair of shares in a run.
+const RUN_MULTIPLICATION_COUNT: u64 = 9;
 const KEY_SCHEDULE_NS: u64 = 200;
 const DECRYPTION_NS: u64 = 200;
 const DECRYPTED_BYTES_PER_NS: u64 = 8;
@@ -98,6 +102,24 @@ impl<'a> Solver<'a> {
             position.excluded.clear();
         }
         Some(None)
+    }
+
+    /// Tries each subset of `threshold` that consists of the first and the last entries. So it
+    /// succeeds with any number of invalid entries, if those are consecutive.
+    pub(super) fn solve_around_burst(&mut self, entries: &[WindowEntry]) -> Option<RecoveredGroup> {
+        let threshold = self.group.threshold();
+        let last_entries = entries.get(entries.len().checked_sub(threshold)?..)?;
+        let entries = Vec::from_iter(last_entries.iter().chain(&entries[..threshold]));
+        *self.work_ns += RUN_MULTIPLICATION_COUNT * threshold.pow(2) as u64 * MULTIPLICATION_NS;
+        let secrets = compute_run_secrets(&collect_shares(&entries), threshold);
+        (entries.windows(threshold).zip(&*secrets))
+            .find_map(|(run, &secret)| self.try_run(run, secret))
+    }
+
+    fn try_run(&mut self, run: &[&WindowEntry], secret: FieldElement) -> Option<RecoveredGroup> {
+        let cipher = self.create_cipher(secret);
+        // The search repeats the interpolation, which checks that each `x` is distinct.
+        (self.has_valid_layer(run[0], secret, &cipher)).then(|| self.search_with_conflicts(run))?
     }
 
     /// Succeeds if the valid entries outnumber the others by at least `threshold`.

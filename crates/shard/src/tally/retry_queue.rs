@@ -169,16 +169,18 @@ impl RetryQueue {
         Some((class_index, retry))
     }
 
-    /// Charges a step of `group`. One that `has_recovered` the key is exempt from the rate limit.
+    /// Charges a step of `group`. One that `has_recovered` the key is exempt from the rate limit,
+    /// and so is the part `exempt_us` of any other.
     pub(super) fn charge_work(
         &mut self,
         class_index: usize,
         group: &TagGroupId,
-        work_us: u64,
+        (work_us, exempt_us): (u64, u64),
         has_recovered: bool,
     ) {
         if !has_recovered {
-            self.budget_us = self.budget_us.saturating_sub_unsigned(work_us);
+            let limited_us = work_us.saturating_sub(exempt_us);
+            self.budget_us = self.budget_us.saturating_sub_unsigned(limited_us);
         }
         if let Some(metric_work_us) = &mut self.metric_work_us {
             *metric_work_us[class_index]

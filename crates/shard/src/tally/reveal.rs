@@ -1,12 +1,15 @@
 //! Reveals a group in bounded steps: recovers its key, then counts its stored layers.
 
-use asterism_protocol::{GroupDescriptor, Metric, OpenedLayers, RecoveredGroup, RecoveryAttempt};
+use asterism_protocol::{
+    GroupDescriptor, Metric, OpenedLayers, RecoveredGroup, RecoveryAttempt, RepeatedAttempt,
+};
 use asterism_sealed_store::GroupKey;
 use asterism_storage::{Result, StorageError};
 
 use super::Tally;
 use super::retry_queue::{RetryQueue, RunningRetry};
 use super::schedule::{GroupKeyBytes, RevealPhase, RevealTask};
+use super::search_queue::SearchCost;
 use crate::codec::Reader;
 use crate::layer_message::{LayerMessage, RecordUnpacker};
 use crate::routing::TagGroupId;
@@ -28,6 +31,8 @@ const READ_BYTES_PER_US: u64 = 1024;
 const RECORDS_PER_US: u64 = 2;
 /// Nominal cost of a recovery that corrected invalid shares, which reports no estimate of its own.
 const ERROR_CORRECTION_US: u64 = 2_000;
+/// The classes of retries through this one have fewer than 8 shares above the threshold.
+const MAX_EXEMPT_CLASS_INDEX: usize = 2;
 /// The pending secrets of one command get the budget of an `Exchange` after this interval.
 const SECRETS_BUDGET_MS: u64 = 250;
 
@@ -203,18 +208,34 @@ impl Tally {
         let descriptor = self.describe_group(&group, &state.metrics);
         let (initial_work_us, initial_record_index) =
             (attempt.work_us(), attempt.first_record_index());
+        let has_searches = state.searches.is_some();
+        // Each record is new once, and a group has few retries in the lowest classes. So those reads
+        // take time in proportion to the input, and records that add no share need no rate limit.
+        let is_scan_exempt = has_searches
+            && chunk.has_more
+            && (class_index <= MAX_EXEMPT_CLASS_INDEX || !attempt.is_next_record_known());
+        let mut exempt_count = 0;
         let recovered = self
             .find_in_chunk(&descriptor, |record| {
-                attempt.add_record(&descriptor, record)
+                let share_count = attempt.share_count();
+                let recovered = attempt.add_record(&descriptor, record);
+                exempt_count += u64::from(is_scan_exempt && attempt.share_count() == share_count);
+                recovered
             })?
-            .or_else(|| (!chunk.has_more).then(|| attempt.finish(&descriptor))?);
-        let search_depth = attempt.select_search_depth(&descriptor);
+            .or_else(|| (!chunk.has_more).then(|| attempt.finish(&descriptor))?)
+            .or_else(|| {
+                (!chunk.has_more && has_searches).then(|| attempt.exclude_burst(&descriptor))?
+            });
+        let search_cost = (attempt.select_search_depth(&descriptor))
+            .map(|depth| SearchCost::new(&descriptor, depth));
+        let exempt_us = RepeatedAttempt::estimate_scan_us(exempt_count)
+            + self.estimate_copy_us() * exempt_count / self.stored_records.len().max(1) as u64;
         let work_us = attempt.work_us() - initial_work_us + self.estimate_copy_us();
         state.reveals.charge_work(work_us);
         retries.charge_work(
             class_index,
             &group,
-            CHUNK_READ_US + work_us,
+            (CHUNK_READ_US + work_us, exempt_us),
             recovered.is_some(),
         );
         if let Some(recovered) = recovered {
@@ -239,8 +260,8 @@ impl Tally {
             retries.request_retry(key, group, &retry.prefix, u32::MAX);
         } else {
             state.counters.failed_recoveries += 1;
-            if let Some((searches, depth)) = state.searches.as_mut().zip(search_depth) {
-                searches.request_search(key, group, retry.prefix, depth);
+            if let Some((searches, cost)) = state.searches.as_mut().zip(search_cost) {
+                searches.request_search(key, group, retry.prefix, cost);
             }
         }
         Ok(())

@@ -7,7 +7,7 @@ use super::Tally;
 use super::retry_queue::RetryQueue;
 use super::reveal::{CHUNK_READ_US, MAX_RETRY_OUTPUT_BYTES};
 use super::schedule::RevealTask;
-use super::search_queue::{RunningSearch, SearchQueue};
+use super::search_queue::{RunningSearch, SearchCost, SearchQueue};
 use crate::shard::ShardState;
 
 impl Tally {
@@ -24,10 +24,12 @@ impl Tally {
             && retries.has_spare_time(state.is_intake_closed)
             && let Some(running) = searches.dequeue_search()
         {
+            let is_expensive = running.is_expensive;
             let work_us = self.run_search_step(running, &mut searches, state)?;
             state.reveals.charge_work(work_us);
             match state.is_intake_closed {
-                true => searches.charge_closing_work(CHUNK_READ_US + work_us),
+                true if is_expensive => searches.charge_closing_work(CHUNK_READ_US + work_us),
+                true => {}
                 false => retries.charge_spare_work(CHUNK_READ_US + work_us),
             }
         }
@@ -70,7 +72,10 @@ impl Tally {
             SearchOutcome::Failed { next_depth: None } => {}
             SearchOutcome::Failed {
                 next_depth: Some(depth),
-            } => searches.request_search(key, group, running.prefix, depth),
+            } => {
+                let cost = SearchCost::new(&self.describe_group(&group, &state.metrics), depth);
+                searches.request_search(key, group, running.prefix, cost)
+            }
             SearchOutcome::Recovered(recovered) => {
                 let chunk = self.read_chunk(key, group, &running.prefix, 0, state)?;
                 if let Some(phase) = self.publish_group(&chunk, &recovered, state)? {

@@ -1,5 +1,6 @@
 //! Values with exactly the threshold of valid shares and 3 to 5 invalid ones. Time is counted in
-//! exchanges of 50 ms.
+//! exchanges of 50 ms. The first share of such a value is invalid, so that its invalid shares are not
+//! consecutive, and only a search excludes them.
 
 use asterism_protocol::{Share, Tag};
 use asterism_shard::{Command, row_key};
@@ -15,22 +16,24 @@ const EXCHANGES_PER_S: u64 = 20;
 fn three_invalid_shares_keep_no_value_at_the_threshold_sealed() {
     for (version, expected) in [(FormatVersion::V5, false), (FormatVersion::V6, true)] {
         let mut fixture = Fixture::new(1, 1).with_version(version);
+        submit_invalid_shares(&mut fixture, 1);
         fixture.submit_clients(3..28, &["value"]);
         fixture.shards.run_until_idle();
-        submit_invalid_shares(&mut fixture, 3);
+        submit_invalid_shares(&mut fixture, 2);
         fixture.submit_clients(28..53, &["value"]);
         fixture.close_epoch();
         assert_eq!(is_published(&mut fixture), expected, "{version:?}");
     }
 }
 
-/// The last of the subsets excludes the last shares.
+/// The subsets that exclude the last shares come last.
 #[test]
 fn five_invalid_shares_delay_a_value_by_less_than_a_minute() {
     let mut fixture = Fixture::new(1, 1);
+    submit_invalid_shares(&mut fixture, 1);
     fixture.submit_clients(5..54, &["value"]);
     fixture.shards.run_until_idle();
-    submit_invalid_shares(&mut fixture, 5);
+    submit_invalid_shares(&mut fixture, 4);
     fixture.shards.run_until_idle();
     assert!(!is_published(&mut fixture));
     fixture.submit_clients(54..55, &["value"]);
@@ -82,8 +85,9 @@ fn restart_changes_no_decision_of_a_search() {
     let [expected, restarted] = [false, true].map(|has_restarts| {
         let mut fixture = Fixture::new(1, 1);
         add_random_groups(&mut fixture, 3, 53);
+        submit_invalid_shares(&mut fixture, 1);
         fixture.submit_clients(4..24, &["value"]);
-        submit_invalid_shares(&mut fixture, 4);
+        submit_invalid_shares(&mut fixture, 3);
         fixture.submit_clients(24..54, &["value"]);
         let mut history = Vec::new();
         while fixture.shards.run_exchange_round() {
@@ -124,6 +128,44 @@ fn flood_of_searches_delays_no_retry_and_the_close_only_briefly() {
     let exchange_count = count_exchanges_until_idle(&mut fixture);
     assert!(exchange_count < 30 * EXCHANGES_PER_S, "{exchange_count}");
     assert!(fixture.shards.replicas[0].shard.get_progress().is_final);
+}
+
+/// The searches of the flood take longer than the close gives the expensive ones.
+#[test]
+fn flood_of_searches_keeps_no_value_with_three_invalid_shares_sealed() {
+    let values = Vec::from_iter((0..20).map(|index| index.to_string()));
+    let mut fixture = Fixture::new(1, 1);
+    add_random_groups(&mut fixture, 1300, 53);
+    for value in &values {
+        for clients in [0..20, 20..40, 40..50] {
+            fixture.submit_edited(0..1, &[value], |layers, rng| {
+                layers[0].share = Share(rng.random())
+            });
+            fixture.submit_clients(clients, &[value]);
+        }
+    }
+    assert_eq!(fixture.close_epoch().row_count, values.len() as u64);
+}
+
+#[test]
+fn one_burst_of_invalid_shares_keeps_no_value_at_the_threshold_sealed() {
+    for (threshold, invalid_count) in [(2, 7), (50, 6), (50, 256), (300, 3)] {
+        for earlier_count in [1, threshold / 2, threshold - 1] {
+            let metrics = vec![build_metric("first", threshold as u16, 1)];
+            let mut fixture = Fixture::with_metrics(1, metrics);
+            fixture.submit_clients(0..earlier_count, &["value"]);
+            submit_invalid_shares(&mut fixture, invalid_count);
+            fixture.submit_clients(earlier_count..threshold - 1, &["value"]);
+            fixture.shards.run_until_idle();
+            assert_eq!(fixture.shards.sum_counters().row_count, 0);
+            fixture.submit_clients(threshold - 1..threshold, &["value"]);
+            fixture.shards.run_until_idle();
+            assert!(
+                is_published(&mut fixture),
+                "{threshold}, {invalid_count}, {earlier_count}"
+            );
+        }
+    }
 }
 
 fn submit_invalid_shares(fixture: &mut Fixture, count: u64) {

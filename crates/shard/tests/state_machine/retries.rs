@@ -126,22 +126,47 @@ fn successful_corrections_do_not_delay_another_class() {
     assert!(row_count < 500, "{row_count}");
 }
 
-/// A search excludes at most 5 shares. With more invalid ones, a reveal needs as many valid ones above the
-/// threshold.
+/// A search excludes at most 5 shares. With more invalid ones that are not consecutive, a reveal needs
+/// as many valid ones above the threshold.
 #[test]
 #[should_panic(expected = "a value of 50 clients is sealed")]
 fn known_issue_six_invalid_shares_keep_a_value_at_the_threshold_sealed() {
     let mut fixture = Fixture::new(1, 1);
-    fixture.submit_clients(6..31, &["value"]);
-    fixture.shards.run_until_idle();
-    fixture.submit_edited(0..6, &["value"], |layers, rng| {
-        layers[0].share = Share(rng.random())
-    });
-    fixture.submit_clients(31..56, &["value"]);
+    for clients in [6..31, 31..56] {
+        fixture.submit_edited(0..3, &["value"], |layers, rng| {
+            layers[0].share = Share(rng.random())
+        });
+        fixture.submit_clients(clients, &["value"]);
+        fixture.shards.run_until_idle();
+    }
     fixture.close_epoch();
     assert!(
         is_published(&mut fixture, "value"),
         "a value of 50 clients is sealed"
+    );
+}
+
+/// Without the repeated share, the first attempt reads the same records without a rate limit.
+#[test]
+fn repeated_share_does_not_slow_the_reveal_of_a_large_group() {
+    let [expected_count, exchange_count] = [0, 1].map(|repeat_count| {
+        let mut fixture = Fixture::new(1, 1);
+        fixture.submit_clients(0..49, &["value"]);
+        fixture.submit_clients(0..repeat_count, &["value"]);
+        for _ in 0..30 {
+            fixture.submit_edited(0..10_000, &["value"], |layers, _| {
+                layers[0].share = Share::ABSENT
+            });
+            fixture.shards.run_until_idle();
+        }
+        fixture.submit_clients(49..50, &["value"]);
+        let exchange_count = count_exchanges_until_idle(&mut fixture);
+        assert!(is_published(&mut fixture, "value"));
+        exchange_count
+    });
+    assert!(
+        exchange_count <= 2 * expected_count,
+        "{exchange_count} exchanges, expected about {expected_count}"
     );
 }
 

@@ -43,7 +43,13 @@ fn apply_secrets(fixture: &mut Fixture, secrets: &[u8]) {
     }
 }
 
-/// No search excludes 10 invalid shares, so only the secrets can open the group.
+fn submit_invalid_shares(fixture: &mut Fixture, clients: std::ops::Range<u64>) {
+    fixture.submit_edited(clients, &VALUES, |layers, rng| {
+        layers[0].share = Share(rng.random())
+    });
+}
+
+/// No search excludes 10 invalid shares in two bursts, so only the secrets can open the group.
 #[test]
 fn group_that_opened_before_invalid_shares_opens_again_in_any_order() {
     let mut original = Fixture::new(3, 3);
@@ -60,10 +66,11 @@ fn group_that_opened_before_invalid_shares_opens_again_in_any_order() {
                 apply_secrets(&mut fixture, &secrets);
             }
             match step {
-                0 => fixture.submit_clients(10..35, &VALUES),
-                1 => fixture.submit_edited(0..10, &VALUES, |layers, rng| {
-                    layers[0].share = Share(rng.random())
-                }),
+                0 => {
+                    submit_invalid_shares(&mut fixture, 0..5);
+                    fixture.submit_clients(10..35, &VALUES)
+                }
+                1 => submit_invalid_shares(&mut fixture, 5..10),
                 2 => fixture.submit_clients(35..60, &VALUES),
                 _ => {}
             }
@@ -132,9 +139,7 @@ fn group_of_a_logged_epoch_stays_sealed_until_its_secret_is_committed() {
         let secrets = read_pending_secrets(&mut fixture);
         // The group takes further shares meanwhile, valid or not.
         let first_client = 100 * (depth as u64 + 1);
-        fixture.submit_edited(first_client..first_client + 10, &VALUES, |layers, rng| {
-            layers[0].share = Share(rng.random())
-        });
+        submit_invalid_shares(&mut fixture, first_client..first_client + 10);
         assert_eq!(read_pending_secrets(&mut fixture), secrets);
         assert_eq!(fixture.shards.read_rows().len(), depth);
         assert_eq!(fixture.shards.sum_counters().row_count, depth as u64);
