@@ -111,13 +111,11 @@ impl Simulation {
     }
 
     fn send_attempt(&mut self, indexes: Range<usize>) {
+        self.record_store_outage();
         let tracked = &self.model.reports[indexes.start];
         let epoch = tracked.report.epoch;
         if self.now_ms > self.scenario.schedules().close_ms(epoch) + 3000 {
             return;
-        }
-        if self.store.outage.is_some() {
-            self.model.last_store_outage_ms = self.now_ms;
         }
         let start_ms = tracked.first_attempt_ms.unwrap_or(self.now_ms);
         let waited_ms = self.now_ms - start_ms.max(self.model.last_store_outage_ms);

@@ -41,6 +41,8 @@ pub(crate) struct Model {
     pub last_outage_ms: u64,
     /// The last time at which the store of the report log was down.
     pub last_store_outage_ms: u64,
+    /// When the store went down, with no other outage in the 30 s before.
+    pub first_store_outage_ms: u64,
     /// The last time at which a reader had every row that was due.
     pub last_timely_read_ms: u64,
     /// When the commits were made that only the lost nodes of a recovery may have had.

@@ -13,6 +13,8 @@ use crate::workload::CachedKey;
 
 /// With a majority up, a committed report is visible after this time.
 const REVEAL_DEADLINE_MS: u64 = 30_000;
+/// Without any fault, it is visible after this time.
+const HEALTHY_REVEAL_DELAY_MS: u64 = 3000;
 const TIMELINESS_CHECK_INTERVAL_MS: u64 = 3000;
 
 pub(crate) fn create_rows_query() -> ShardQuery {
@@ -69,9 +71,32 @@ impl Simulation {
         );
     }
 
+    pub fn record_store_outage(&mut self) {
+        if self.store.outage.is_some() {
+            if self.now_ms >= self.model.last_store_outage_ms + REVEAL_DEADLINE_MS {
+                self.model.first_store_outage_ms = self.now_ms;
+            }
+            self.model.last_store_outage_ms = self.now_ms;
+        }
+    }
+
+    /// Returns the time before which each committed report must be visible. A row waits for its secret
+    /// to be logged, so an outage of the store delays the rows that were not due when it began.
+    fn get_visible_commit_ms(&self, due_ms: u64) -> u64 {
+        let delay_ms = match self.scenario.profile {
+            Profile::Healthy => HEALTHY_REVEAL_DELAY_MS,
+            _ => REVEAL_DEADLINE_MS,
+        };
+        match self.model.last_store_outage_ms > due_ms {
+            true => due_ms.min(self.model.first_store_outage_ms - delay_ms),
+            false => due_ms,
+        }
+    }
+
     fn read_random_shard(&mut self) {
         let interval_ms = self.rng.random_range(0..150);
         self.schedule_event(interval_ms, Self::read_random_shard);
+        self.record_store_outage();
         if !self.has_healthy_majority() {
             self.model.last_outage_ms = self.now_ms;
         }
@@ -188,8 +213,9 @@ impl Simulation {
             return;
         };
         let epoch = self.draw_schedule(0).epoch_at(due_ms);
+        let commit_ms = self.get_visible_commit_ms(due_ms);
         let (_, due_rows) = self.model.compute_rows(epoch, |tracked| {
-            (tracked.committed_ms).is_some_and(|time_ms| time_ms <= due_ms)
+            (tracked.committed_ms).is_some_and(|time_ms| time_ms <= commit_ms)
                 && !self.model.may_be_lost(tracked)
         });
         self.collect_due_rows(process, (epoch, ShardId(0)), Rows::new(), due_rows);

@@ -73,8 +73,11 @@ pub enum ShardResponse {
     BarrierProgress {
         /// The progress of the channels.
         channels: DeltaProgress,
-        /// Whether a reveal is queued, other than the retry of a failed one, or a secret is pending.
+        /// Whether a reveal is queued, other than the retry of a failed one.
         has_reveals: bool,
+        /// Recovered secrets are numbered, and all that are pending have a number in this range.
+        #[serde(default, with = "asterism_storage::since_v6")]
+        pending_secrets: std::ops::Range<u64>,
     },
     /// The sizes in bytes, by metric index.
     SealedSizes(Vec<u64>),

@@ -107,6 +107,7 @@ impl ResultFile {
             ShardQuery::BarrierProgress => ShardResponse::BarrierProgress {
                 channels: Default::default(),
                 has_reveals: false,
+                pending_secrets: 0..0,
             },
             ShardQuery::MetricCounters(metric_index) => ShardResponse::MetricCounters(
                 (self.metric_counters.as_ref())

@@ -276,8 +276,8 @@ impl Shard {
             ),
             ShardQuery::BarrierProgress => ShardResponse::BarrierProgress {
                 channels: self.state.get_delta_progress(),
-                has_reveals: self.state.reveals.iterate_groups().next().is_some()
-                    || !self.state.pending_secrets.is_empty(),
+                has_reveals: self.state.reveals.iterate_groups().next().is_some(),
+                pending_secrets: self.state.pending_secrets.get_number_range(),
             },
             ShardQuery::PendingSecrets { max_bytes } => {
                 ShardResponse::Secrets(self.state.pending_secrets.read_page(*max_bytes))

@@ -7,9 +7,9 @@ use std::sync::Arc;
 use asterism_cluster_api::{Cause, CauseCode, EpochState, NodeId, Unavailable};
 use asterism_protocol::Epoch;
 use asterism_report_log::{LogScanner, StoreResponse, StreamId};
-use asterism_shard::{DeltaProgress, ShardId, ShardQuery, ShardResponse};
+use asterism_shard::{ShardId, ShardQuery, ShardResponse};
 
-use super::barrier::Barrier;
+use super::barrier::{Barrier, ShardState};
 use super::plan::{ObjectRange, ReplayPlan};
 use super::{Assignment, RebuildCall, RebuildInputs};
 use crate::calls::Continuation;
@@ -49,7 +49,7 @@ struct Run {
     unreadable_objects: BTreeMap<(StreamId, u64), String>,
     barrier: Option<Barrier>,
     /// The answers to the barrier's current reads.
-    shards: BTreeMap<ShardId, Option<(DeltaProgress, bool)>>,
+    shards: BTreeMap<ShardId, Option<ShardState>>,
     /// When the next request of the scan or the barrier is due. `None` while one is in progress.
     next_request_ms: Option<u64>,
     next_progress_ms: u64,
@@ -338,7 +338,8 @@ impl Run {
             Response::Shard(ShardResponse::BarrierProgress {
                 channels,
                 has_reveals,
-            }) => Some((channels, has_reveals)),
+                pending_secrets,
+            }) => Some((channels, has_reveals, pending_secrets)),
             _ => None,
         };
         self.shards.insert(shard, progress);

@@ -213,6 +213,7 @@ fn create_empty_response(query: &ShardQuery) -> ShardResponse {
         ShardQuery::BarrierProgress => ShardResponse::BarrierProgress {
             channels: Default::default(),
             has_reveals: false,
+            pending_secrets: 0..0,
         },
         ShardQuery::MetricCounters(_) => ShardResponse::MetricCounters(Some(Default::default())),
     }

@@ -5,6 +5,7 @@
 //! it as a [`Command::Secrets`](crate::Command::Secrets). See `journal/secret-before-its-row.md`.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
@@ -14,8 +15,9 @@ use crate::query::clamp_page_bytes;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct PendingSecrets {
-    /// The encoded secret of each group.
-    secrets: BTreeMap<GroupKeyBytes, Vec<u8>>,
+    /// The encoded secret of each group, after its number in the order of the recoveries.
+    secrets: BTreeMap<GroupKeyBytes, (u64, Vec<u8>)>,
+    next_number: u64,
     size_bytes: usize,
 }
 
@@ -28,9 +30,15 @@ impl PendingSecrets {
         self.secrets.is_empty()
     }
 
+    /// Returns the range from the number of the oldest pending secret to that of the next recovery.
+    pub fn get_number_range(&self) -> Range<u64> {
+        let numbers = self.secrets.values().map(|&(number, _)| number);
+        numbers.min().unwrap_or(self.next_number)..self.next_number
+    }
+
     pub fn read_page(&self, max_bytes: u32) -> SecretPage {
         let mut secrets = Vec::new();
-        for secret in self.secrets.values() {
+        for (_, secret) in self.secrets.values() {
             if secrets.len() >= clamp_page_bytes(max_bytes) {
                 break;
             }
@@ -49,12 +57,13 @@ impl PendingSecrets {
     pub(super) fn insert_secret(&mut self, key: GroupKeyBytes, secret: Vec<u8>) {
         self.remove_secret(key);
         self.size_bytes = self.size_bytes.saturating_add(secret.len());
-        self.secrets.insert(key, secret);
+        self.secrets.insert(key, (self.next_number, secret));
+        self.next_number = self.next_number.saturating_add(1);
     }
 
     /// Returns whether the group has had a pending secret.
     pub(super) fn remove_secret(&mut self, key: GroupKeyBytes) -> bool {
-        let secret = self.secrets.remove(&key);
+        let secret = self.secrets.remove(&key).map(|(_, secret)| secret);
         self.size_bytes = (self.size_bytes).saturating_sub(secret.as_ref().map_or(0, Vec::len));
         secret.is_some()
     }
