@@ -17,4 +17,5 @@ The scenario of the unchanged total now makes each call once after the session, 
 
 **Cost.** An unchanged total is written once more after each session.
 
-**What remains.** A pause before a client's first session looks like a constant error. The Rust core compares only the announcements of one process, so for single values the same holds before a process's first session.
+**What remains.** A pause before a client's first session looks like a constant error. For single values the same holds before the first session of a boot, or without a boot ID of a process.
+The first version kept the Rust core's previous announcement only in memory, and an independent test repeated the bug with a restart before the pause.

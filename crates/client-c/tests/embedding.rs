@@ -105,6 +105,22 @@ fn threads_that_share_a_client_deliver_each_measurement_once() {
 }
 
 #[test]
+fn measurement_during_a_save_is_pending_and_is_sent_by_the_flush_that_follows_it() {
+    let _guard = TEST_LOCK.lock();
+    let (client, mut is_recorded) = (open_client(), false);
+    add_and_set(client, NOW_MS);
+    let acknowledged_count = perform_actions(client, NOW_MS, |action, _, _| {
+        if action.kind == Kind::SaveState && !std::mem::replace(&mut is_recorded, true) {
+            record_value(client, "es-MX");
+            assert_eq!(asterism_count_pending(client), 1);
+            asterism_request_flush(client);
+        }
+        false
+    });
+    assert_eq!(acknowledged_count, 1);
+}
+
+#[test]
 fn calls_during_every_save_do_not_block_a_delivery() {
     let _guard = TEST_LOCK.lock();
     let (client, mut save_count) = (open_client(), 0);

@@ -39,7 +39,7 @@ pub(crate) struct Partition {
     /// It is stored in the [`super::extension`].
     #[serde(skip)]
     pub(super) sent: Vec<SentMeasurement>,
-    /// Those of this process's latest announcement.
+    /// Those of the latest announcement of this boot. They are stored in the [`super::timing`].
     #[serde(skip)]
     pub(super) max_lags: Option<super::single_values::MaxLags>,
 }

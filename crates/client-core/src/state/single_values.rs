@@ -6,6 +6,7 @@
 use std::ops::RangeInclusive;
 
 use asterism_protocol::{Mode, Schedule};
+use serde::{Deserialize, Serialize};
 
 use super::session_budget::get_final_start_ms;
 use super::{Drops, Entry, Partition};
@@ -13,7 +14,7 @@ use super::{Drops, Entry, Partition};
 use crate::{ClientConfig, DropReason, MAX_CLOCK_OFFSET_MS};
 
 /// The most by which the local clock and the uptime were behind the services at an announcement.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct MaxLags([i64; 2]);
 
 impl Partition {
@@ -27,7 +28,10 @@ impl Partition {
         uptime_ms: Option<u64>,
         now_ms: u64,
     ) {
-        let Some(uptime_ms) = uptime_ms else { return };
+        let metrics = (config.metrics.iter()).filter(|metric| metric.mode() != Mode::AllValues);
+        let Some(uptime_ms) = uptime_ms.filter(|_| metrics.clone().next().is_some()) else {
+            return;
+        };
         let compute_lags = |ms: u64| [now_ms, uptime_ms].map(|own| ms.wrapping_sub(own) as i64);
         let [clock_lag_ms, uptime_lag_ms] = compute_lags(*service_ms.start());
         let previous = (self.max_lags).replace(MaxLags(compute_lags(*service_ms.end())));
@@ -36,7 +40,6 @@ impl Partition {
                 .min(uptime_lag_ms.saturating_sub(uptime_ms));
             pause_ms > MAX_CLOCK_OFFSET_MS as i64
         });
-        let metrics = (config.metrics.iter()).filter(|metric| metric.mode() != Mode::AllValues);
         for metric in metrics.filter(|_| has_paused) {
             for entry in self.queues.get_mut(&metric.id()).into_iter().flatten() {
                 entry.is_restored_single_value = true;

@@ -217,15 +217,23 @@ async fn clock_that_stands_still_with_the_uptime_moves_no_value_to_the_next_epoc
         fn read_uptime_ms(&self) -> Option<u64> {
             Some(self.read_unix_ms())
         }
+
+        fn read_boot_id(&self) -> Option<u64> {
+            Some(1)
+        }
     }
 
     let (mock, config) = (Mock::new(), create_config_with_mode(Mode::SingleValue));
     mock.lock().mode = Mode::SingleValue;
-    let client = mock.open_client(config, MemoryStore::default());
     let clock = Arc::new(StoppedClock(mock.clone(), 0.into()));
-    let client = client.with_clock(clock.clone());
+    let store = MemoryStore::default();
+    let open_client =
+        || (mock.open_client(config.clone(), store.clone())).with_clock(clock.clone());
+    let client = open_client();
     client.record("m1", &SECOND_VALUES).unwrap();
     mock.drain_client(&client).await;
+    drop(client);
+    let client = open_client();
     client.record("m0", &FIRST_VALUES).unwrap();
     mock.advance_time(8 * DAY_S * 1000);
     clock.1.store(8 * DAY_S as u64 * 1000, Ordering::Relaxed);
