@@ -23,6 +23,7 @@ async fn report_once(config: &ClientConfig, metric_names: &[&str]) {
     join_all((0..CLIENT_COUNT).map(async |_| {
         let client =
             Client::open(config.clone(), transport.clone(), MemoryStore::default()).unwrap();
+        let client = client.with_drop_handler(|dropped| eprintln!("{dropped:?}"));
         for name in metric_names {
             client.record(name, &["yes"]).unwrap();
         }
