@@ -116,6 +116,8 @@ pub(crate) struct RecoveredCommits {
     pub commits: Vec<SharedCommit>,
     /// The neighbor's last one. `None` if `commits` may lack any that it had not saved.
     pub coverage: Option<Coverage>,
+    /// Its recent denials, which a neighbor lacks if it was down, is new or has a new disk.
+    pub denials: Vec<(Fingerprint, Ballot)>,
 }
 
 /// The period of which a relay knows all its uploads and copies. The times are in milliseconds. A message

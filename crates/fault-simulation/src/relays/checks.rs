@@ -1,6 +1,6 @@
 //! The promises that start at a relay's receipt.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use asterism_cluster_api::{
     CauseCode, ClusterStatus, ClusterView, Deletion, EpochState, EpochVector,
@@ -251,8 +251,9 @@ impl Simulation {
         let start_ms = confirmed_ms.saturating_sub(age_ms + AGE_MARGIN_MS);
         let periods_ms = self.relays.faults.periods_ms.iter();
         let faults =
-            periods_ms.filter(|period| period.start <= confirmed_ms && period.end >= start_ms);
-        self.get_profiles()[1] == Profile::Overlapping || faults.count() >= 2
+            periods_ms.filter(|(_, period)| period.start <= confirmed_ms && period.end >= start_ms);
+        self.get_profiles()[1] == Profile::Overlapping
+            || BTreeSet::from_iter(faults.map(|(id, _)| id)).len() >= 2
     }
 
     /// Returns the profiles of the nodes and of the relays.

@@ -128,7 +128,7 @@ pub(crate) struct RelayFaults {
     removed_ids: BTreeSet<RelayId>,
     pub used_ids: BTreeSet<RelayId>,
     /// For each victim of a random fault, the time from its start until all relays were healthy again.
-    pub periods_ms: Vec<Range<u64>>,
+    pub periods_ms: Vec<(RelayId, Range<u64>)>,
 }
 
 impl RelayFaults {
@@ -176,7 +176,7 @@ impl Simulation {
 
     /// Runs while all relays are healthy.
     pub(super) fn end_fault_periods(&mut self) {
-        for period_ms in &mut self.relays.faults.periods_ms {
+        for (_, period_ms) in &mut self.relays.faults.periods_ms {
             period_ms.end = period_ms.end.min(self.now_ms);
         }
     }
@@ -244,7 +244,10 @@ impl Simulation {
         *self.summary.fault_counts.entry(name).or_default() += 1;
         for id in relays {
             if self.relays.hosts.contains_key(&id) {
-                self.relays.faults.periods_ms.push(self.now_ms..u64::MAX);
+                self.relays
+                    .faults
+                    .periods_ms
+                    .push((id, self.now_ms..u64::MAX));
                 inject_fault(self, id, duration_ms);
                 self.schedule_relay_step(id, duration_ms, |_| {});
             }

@@ -2,6 +2,7 @@
 //!
 //! An earlier attempt can wait in a paused relay for any time, so a denial is durable, and lasts as long as
 //! a receipt. Only the commit that follows the latest lookup passes it, by that lookup's ballot.
+//! A new process also takes the ballots of its neighbors, because it may have missed their lookups.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -50,6 +51,10 @@ impl Denials {
         self.ballots.insert(fingerprint, ballot);
         self.by_time.push_back((now_ms, fingerprint, ballot));
         true
+    }
+
+    pub fn list_ballots(&self) -> Vec<(Fingerprint, Ballot)> {
+        Vec::from_iter(self.ballots.clone())
     }
 
     pub fn is_saving(&self, epoch: Epoch) -> bool {

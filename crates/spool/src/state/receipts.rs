@@ -19,6 +19,8 @@ use crate::data::receipts::{
 /// of peers. Beyond it the oldest go early.
 const MAX_BUCKET_LENGTH: usize = 1024;
 pub(crate) const LIFETIME_MS: i64 = LIFETIME_HOURS as i64 * HOUR_MS as i64;
+/// The files expire by the relay's own clock, so they may go this much early.
+pub(crate) const MAX_CLOCK_ERROR_MS: i64 = 6 * HOUR_MS as i64;
 
 /// Two bytes of a receipt select its bucket, and the next seven are its entry. So a new upload is
 /// mistaken for a confirmed one with a probability of at most 2^-46.
@@ -53,7 +55,8 @@ impl Receipts {
         let mut has_failed = files.is_err();
         for file in files.unwrap_or_default() {
             receipts.stored_epochs.extend(file.epoch);
-            let age_hours = (now.unix_ms / HOUR_MS).wrapping_sub(file.hour);
+            // A file of a later hour shows only that a clock is wrong, or was.
+            let age_hours = (now.unix_ms / HOUR_MS).saturating_sub(file.hour);
             if age_hours > LIFETIME_HOURS.into() {
                 continue;
             }
@@ -106,7 +109,7 @@ impl Receipts {
                 && now_ms - time_ms
                     >= (i64::from(self.hour.wrapping_sub(bucket[0] as u8)) - 1) * HOUR_MS as i64
         };
-        time_ms > now_ms - LIFETIME_MS
+        time_ms > now_ms - LIFETIME_MS + MAX_CLOCK_ERROR_MS
             && !(keys.filter_map(|key| self.buckets.get(&key))).any(may_have_forgotten)
     }
 

@@ -14,8 +14,8 @@ use asterism_protocol::Epoch;
 use bytes::Bytes;
 
 use super::context::{Context, Purpose};
-use super::receipts::LIFETIME_MS;
-use crate::data::receipts::{Fingerprint, HOUR_MS, ReceiptKind};
+use super::receipts::{LIFETIME_MS, MAX_CLOCK_ERROR_MS};
+use crate::data::receipts::{Fingerprint, ReceiptKind};
 use crate::data::record::Record;
 use crate::data::{FileId, FilePrefix};
 use crate::message::{
@@ -55,6 +55,8 @@ pub(crate) struct SharedCommits {
     /// When it last stored a copy without fingerprints.
     unnamed_copy_ms: i64,
     removal_ms: i64,
+    /// The Unix time minus the monotonic time at the last tick.
+    clock_offset_ms: i64,
 }
 
 #[derive(Default)]
@@ -103,6 +105,7 @@ impl SharedCommits {
             gap_ms: DISTANT_PAST_MS,
             unnamed_copy_ms: DISTANT_PAST_MS,
             removal_ms: DISTANT_PAST_MS,
+            clock_offset_ms: now.get_offset_ms(),
         }
     }
 
@@ -324,12 +327,17 @@ pub(super) fn advance_logs(context: &mut Context) {
     });
     context.shared_commits.logs = logs;
     complete_recovery(context);
-    // The files expire by the relay's own clock.
-    let clock_error_ms =
-        (context.clock.get_median_offset_ms(context.now)).abs_diff(context.now.get_offset_ms());
+    // A clock that is corrected before the first vote shows only by its step.
+    let offset_ms = context.now.get_offset_ms();
+    let other_offsets_ms = [
+        context.clock.get_median_offset_ms(context.now),
+        std::mem::replace(&mut context.shared_commits.clock_offset_ms, offset_ms),
+    ];
+    let is_clock_wrong = (other_offsets_ms.iter())
+        .any(|other_ms| other_ms.abs_diff(offset_ms) > MAX_CLOCK_ERROR_MS as u64);
     let shared = &mut context.shared_commits;
     let previous_id = (shared.recovered_disk_id.as_mut()).map(|id| std::mem::replace(id, disk_id));
-    if previous_id.is_some_and(|id| id != disk_id) || clock_error_ms > HOUR_MS {
+    if previous_id.is_some_and(|id| id != disk_id) || is_clock_wrong {
         shared.gap_ms = now_ms;
     }
 }
@@ -407,6 +415,7 @@ pub(super) fn answer_recovery(
     let is_complete =
         matches!(log.recovery, Recovery::Finished(_)) && log.dropped_answer_count.is_none();
     Ok(Some(encode_message(&RecoveredCommits {
+        denials: context.denials.list_ballots(),
         commits: log
             .entries
             .iter()
@@ -423,7 +432,20 @@ pub(super) fn finish_recovery(context: &mut Context, peer_index: usize, response
     );
     let mut log = (context.shared_commits.logs.remove(&peer_index)).unwrap_or_default();
     log.recovery = Recovery::Pending;
-    if let Some((RecoveredCommits { commits, coverage }, _)) = answer {
+    if let Some((
+        RecoveredCommits {
+            commits,
+            coverage,
+            denials,
+        },
+        _,
+    )) = answer
+    {
+        for (fingerprint, ballot) in denials {
+            context
+                .denials
+                .try_raise_ballot(fingerprint, ballot, now_ms);
+        }
         log.recovery = Recovery::Finished(coverage.map(|own| own.shift_by(now_ms)));
         for mut commit in commits {
             commit.is_writer = !commit.is_writer;

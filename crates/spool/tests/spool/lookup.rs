@@ -206,6 +206,47 @@ fn retry_that_has_waited_in_a_paused_relay_is_older_than_its_age() {
 }
 
 #[test]
+fn late_first_attempt_is_refused_by_a_successor_that_has_missed_the_lookup() {
+    let changes: [fn(&mut World); 2] = [
+        |world| world.replace_disk(0, MemoryDisk::new(0)),
+        |world| world.add_relay(RelayRole::Member),
+    ];
+    for change_successor in changes {
+        let mut world = start_world(7);
+        world.journal_observer = Some(JournalObserver::default());
+        world.isolate_relay(7);
+        world.submit_envelopes(4, 0, EPOCH, true, 200);
+        world.await_answer(0).unwrap();
+        world.broken_links.clear();
+        change_successor(&mut world);
+        world.run_for(10_000);
+        world.submit_envelopes(7, 0, EPOCH, false, 200);
+        world.run_for(21 * DELAY_MS);
+        assert_eq!(world.journal_observer.unwrap().duplicate_count(), 0);
+    }
+}
+
+#[test]
+fn holder_that_has_started_with_a_wrong_clock_does_not_deny_its_copy() {
+    for offset_ms in [-3_600_000, -WEEK_MS, WEEK_MS] {
+        let mut world = start_world(7);
+        world.journal_observer = Some(JournalObserver::default());
+        world.retry_query = Some(RetryQuery { age_s: 128 });
+        world.submit_envelopes(0, 0, EPOCH, false, 200);
+        // The writer's log no longer has the commit.
+        world.run_for(60_000);
+        world.relays[1].clock_offset_ms = offset_ms;
+        world.restart_relay(1);
+        world.relays[1].clock_offset_ms = 0;
+        world.run_for(5000);
+        world.kill_relay(0);
+        count_timely_envelopes(&mut world, 4);
+        let observer = world.journal_observer.unwrap();
+        assert_eq!(observer.duplicate_count(), 0, "offset_ms={offset_ms}");
+    }
+}
+
+#[test]
 fn first_attempt_in_a_paused_relay_is_refused_after_its_retry() {
     // The denial outlasts its ballot, and a power loss of each relay that has given it.
     for (pause_ms, has_restarts) in [(5000, false), (700_000, false), (60_000, true)] {
