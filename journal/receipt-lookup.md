@@ -26,6 +26,8 @@ The age is also the client's statement that no report of the upload was sent in 
 
 ## What remains
 
+The first case below was [fixed later](durable-denials.md).
+
 An upload keeps the long delay if a relay is down or has restarted since its first attempt, if its client has encrypted it again, or if that client is of 0.3.1. The first is the most common cause of a retry at another relay. Nothing can replace that relay's answer:
 its successor has a copy of the journal, but no receipts, and learning them would cost bytes and memory for every upload.
 

@@ -1,6 +1,6 @@
-# Retries while one relay is missing (open)
+# Retries while one relay is missing: the first attempt
 
-The rule below was built in commit `f156d18d`, and [is withdrawn](#why-it-is-withdrawn). The bug is open.
+The rule below was built in commit `f156d18d`, and [is withdrawn](#why-it-is-withdrawn). [A second design](durable-denials.md) has fixed the bug.
 
 Found by a model-run reading of the history, and shown on real processes by an independent, model-run test.
 
@@ -52,4 +52,4 @@ An independent, model-run test made both copies of an upload leave within `max_d
 | A paused relay resumes, and restarts or is taken over within 2 s | 7 of 8 | The uploads to leave out are only in its memory |
 
 The first two have small fixes. The third needs a claim that is durable, and that makes the successor refuse the late copy, which is the first option above.
-A delay is better than a link, so the rule was removed. `known_issue_retries_are_late_after_the_failure_of_one_relay` is its test with the default delay.
+A delay is better than a link, so the rule was removed.

@@ -356,3 +356,34 @@ fn retry_is_on_time_once_a_removed_relay_has_left_the_configuration() {
     world.kill_relay(0);
     assert_eq!(count_timely_envelopes(&mut world, 4), 200);
 }
+
+#[test]
+#[should_panic(expected = "a confirmed retry is late")]
+fn known_issue_retry_is_late_while_two_relays_are_down() {
+    let mut world = start_world(7);
+    (0..2).for_each(|index| world.kill_relay(index));
+    let count = count_timely_envelopes(&mut world, 4);
+    assert_eq!(count, 200, "a confirmed retry is late");
+}
+
+#[test]
+#[should_panic(expected = "a confirmed retry is late")]
+fn known_issue_upload_that_was_encrypted_again_is_late() {
+    let mut world = start_world(7);
+    world.retry_query = None;
+    let count = count_timely_envelopes(&mut world, 4);
+    assert_eq!(count, 200, "a confirmed retry is late");
+}
+
+#[test]
+#[should_panic(expected = "an upload is delivered twice")]
+fn known_issue_upload_is_stored_twice_after_both_holders_have_crashed() {
+    let mut world = start_world(7);
+    world.submit_envelopes(0, 0, EPOCH, false, 200);
+    world.await_answer(0).unwrap();
+    (0..2).for_each(|index| world.restart_relay(index));
+    world.run_for(2000);
+    count_timely_envelopes(&mut world, 4);
+    world.run_for(21 * DELAY_MS);
+    assert_eq!(world.count_duplicates(), 0, "an upload is delivered twice");
+}
