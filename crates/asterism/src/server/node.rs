@@ -34,7 +34,7 @@ pub async fn run_node(
         private_key_path: identity.private_key_path,
     };
     let peer_options = transport.clone();
-    let report_log = config.report_log.map(|config| config.open_store());
+    let report_log = (config.report_log).map(|own| own.open_node_store(&config.data_directory));
     let node_shutdown = CancellationToken::new();
     let node = asterism_cluster::start_node(
         cluster_config,

@@ -2,7 +2,9 @@
 //!
 //! Only a close deletes reports, and it must first write snapshots, a marker, secrets and results.
 
+use std::fs::File;
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use crate::object::decode_header;
@@ -20,9 +22,13 @@ pub(super) struct VolumeSpace {
 }
 
 impl VolumeSpace {
-    /// Returns `None` if the file system does not tell.
-    pub fn measure_volume(root: &Path) -> Option<Self> {
-        let statistics = rustix::fs::statvfs(root).ok()?;
+    /// Measures the volume of `file`. Returns `None` if the file system does not tell, or if the node's
+    /// data is on it too. `disk_reserve_mib` then keeps the space, and a drain may use part of that.
+    pub fn measure_volume(file: &File, data_device: Option<u64>) -> Option<Self> {
+        if Some(file.metadata().ok()?.dev()) == data_device {
+            return None;
+        }
+        let statistics = rustix::fs::fstatvfs(file).ok()?;
         Some(Self {
             total_bytes: statistics.f_blocks.saturating_mul(statistics.f_frsize),
             free_bytes: statistics.f_bavail.saturating_mul(statistics.f_frsize),
@@ -58,6 +64,14 @@ mod tests {
 
     use super::*;
     use crate::{MaskedSize, ObjectHeader, StreamId, StreamSummary, UnsealedObject};
+
+    #[test]
+    fn volume_of_the_data_directory_has_no_second_reserve() {
+        let file = tempfile::tempfile().unwrap();
+        let device = file.metadata().unwrap().dev();
+        assert!(VolumeSpace::measure_volume(&file, Some(device)).is_none());
+        assert!(VolumeSpace::measure_volume(&file, Some(!device)).is_some());
+    }
 
     #[test]
     fn reports_leave_the_reserve_to_the_close_and_half_of_it_to_an_ended_epoch() {

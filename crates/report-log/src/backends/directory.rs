@@ -30,21 +30,24 @@ pub(super) struct DirectoryStore {
     permits: Arc<Semaphore>,
     /// The device that had the root at the first request.
     first_device: Arc<OnceLock<u64>>,
+    /// The device of the node's data directory.
+    data_device: Option<u64>,
 }
 
 impl DirectoryStore {
-    pub fn new(root: PathBuf) -> Self {
+    pub fn new(root: PathBuf, data_device: Option<u64>) -> Self {
         Self {
             root,
             permits: Arc::new(Semaphore::new(MAX_RUNNING_COUNT)),
             first_device: Arc::default(),
+            data_device,
         }
     }
 
     async fn run_request(&self, request: StoreRequest) -> Result<StoreResponse> {
         let permit = limit_duration(0, async { Ok(self.permits.clone().acquire_owned().await?) });
         let (permit, root) = (permit.await?, self.root.clone());
-        let first_device = self.first_device.clone();
+        let (first_device, data_device) = (self.first_device.clone(), self.data_device);
         let size_bytes = match &request {
             StoreRequest::Create { content, .. } => Some(content.len() as u64),
             StoreRequest::DeleteAll { .. } => None,
@@ -52,7 +55,9 @@ impl DirectoryStore {
         };
         let task = spawn_blocking(move || {
             let _permit = permit;
-            guard_root(&root, &first_device, |root| execute_request(root, request))
+            guard_root(&root, &first_device, |root| {
+                execute_request(root, data_device, request)
+            })
         });
         match size_bytes {
             Some(size_bytes) => limit_duration(size_bytes, async { task.await? }).await,
@@ -93,10 +98,14 @@ fn guard_root<T>(
     Ok(result?)
 }
 
-fn execute_request(root: &Path, request: StoreRequest) -> io::Result<StoreResponse> {
+fn execute_request(
+    root: &Path,
+    data_device: Option<u64>,
+    request: StoreRequest,
+) -> io::Result<StoreResponse> {
     match request {
         StoreRequest::Create { key, content } => {
-            return create_object(root, &key, &content);
+            return create_object(root, data_device, &key, &content);
         }
         StoreRequest::Read { key } => {
             let content = ignore_missing(read_object(&root.join(key)))?;
@@ -132,7 +141,12 @@ fn execute_request(root: &Path, request: StoreRequest) -> io::Result<StoreRespon
     Ok(StoreResponse::Done)
 }
 
-fn create_object(root: &Path, key: &str, content: &[u8]) -> io::Result<StoreResponse> {
+fn create_object(
+    root: &Path,
+    data_device: Option<u64>,
+    key: &str,
+    content: &[u8],
+) -> io::Result<StoreResponse> {
     let path = &root.join(key);
     let (file, temporary_path) = create_temporary_file(root, path)?;
     let link_file = || {
@@ -141,7 +155,7 @@ fn create_object(root: &Path, key: &str, content: &[u8]) -> io::Result<StoreResp
         })?;
         file.write_all_at(&content[offset..], offset as u64)?;
         file.sync_all()?;
-        if let Some(space) = VolumeSpace::measure_volume(root) {
+        if let Some(space) = VolumeSpace::measure_volume(&file, data_device) {
             space.check_object(root, key, content)?;
         }
         fs::hard_link(&temporary_path, path)
@@ -370,7 +384,7 @@ mod tests {
             fs::create_dir(&root).unwrap();
             let result = guard_root(&root, &OnceLock::new(), |root| {
                 fs::rename(root, parent.path().join("moved"))?;
-                execute_request(root, request)
+                execute_request(root, None, request)
             });
             assert!(result.is_err() && !root.exists(), "{result:?}");
         }
@@ -394,7 +408,7 @@ mod tests {
             let content = &buffer[aligned_index + shift_bytes..][..size_bytes];
             let key = format!("{shift_bytes}/{size_bytes}");
             let path = directory.path().join(&key);
-            let response = create_object(directory.path(), &key, content).unwrap();
+            let response = create_object(directory.path(), None, &key, content).unwrap();
             assert_eq!(response, StoreResponse::Done);
             assert!(fs::read(&path).unwrap() == content);
             assert!(read_object(&path).unwrap() == content);

@@ -7,6 +7,7 @@ mod bucket;
 mod close_space;
 mod directory;
 
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -47,8 +48,21 @@ impl ReportLogConfig {
 
     /// Returns the store without accessing it, so that a node starts during an outage too.
     pub fn open_store(&self) -> Result<Arc<dyn Store>> {
+        self.open_store_beside(None)
+    }
+
+    /// Like [`Self::open_store`], for the node that has `data_directory`, which need not exist yet.
+    pub fn open_node_store(&self, data_directory: &Path) -> Result<Arc<dyn Store>> {
+        let metadata =
+            (data_directory.ancestors()).find_map(|path| Path::new(".").join(path).metadata().ok());
+        self.open_store_beside(metadata.map(|own| own.dev()))
+    }
+
+    fn open_store_beside(&self, data_device: Option<u64>) -> Result<Arc<dyn Store>> {
         Ok(match (&self.directory, &self.s3) {
-            (Some(directory), None) => Arc::new(DirectoryStore::new(directory.clone())),
+            (Some(directory), None) => {
+                Arc::new(DirectoryStore::new(directory.clone(), data_device))
+            }
             (None, Some(s3)) => Arc::new(BucketStore::new(s3.clone())),
             _ => bail!("report_log needs exactly one of directory and s3"),
         })
