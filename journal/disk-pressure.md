@@ -22,11 +22,14 @@ None of the rejected ones was built. They were judged by working through the cas
 | The median instead of the mean | It refuses every large legitimate metric together with the flood, however much larger that is |
 | A size limit that is proportional to the free space, as in switches with shared buffers | In the middle of a week, every legitimate flow is above it |
 | A limit that falls from the largest flow's size to 0 | It orders any number of floods. But beside a flood of 800 GB, a new one stays below the limit until almost nothing is left. |
-| Only a limit on the growth since space became scarce | Every flood takes half of the space first, and a restart forgets it |
+| Only a limit on the growth since space became scarce | Every flood takes a part of the space first, and a restart forgets it |
 | **The last two together** | Chosen. They replace the rule for large metrics and the one for large epochs. |
 
 Both need a number instead of two levels of scarcity, so the pings carry a *pressure* in steps of 5%. It is measured against the configured reserve, which a drain does not change.
 The growth rule uses a flow's part of all growth, so it needs no factor between sealed bytes and disk space.
+
+The first version let a flow take as much as was left. On real processes with 64 MiB to share, a flood that moved from metric to metric left 62, 30, 11 and then 0 MiB.
+With a quarter of what is left, it left 63, 44, 25, 9 and 0 MiB. The rule alone would leave more: at this size, about half of each step arrives before the shards' sizes show it.
 
 A reveal now lowers a shard's sealed size, except for one layer that stands for the row. The collector's own charges count only while no shard answers, as during a rolling upgrade.
 
@@ -34,6 +37,11 @@ A reveal now lowers a shard's sealed size, except for one layer that stands for 
 
 A day closes only after the relays have released its envelopes, and those may hold reports of the week. Either the flood is stored, or the day waits. Storing it stops all metrics for the rest of the week, and waiting loses nothing.
 So the flood gets half of the shared space, which lets a day with a small excess close, and after that the day waits.
+
+## A restart took the space that the flood had left
+
+A test of these rules found another bug. A restart of all nodes took 7 to 22 MiB of free space, which stopped all metrics. While a replica applied its log again, the applied part looked small,
+and an early checkpoint seemed to free the whole log. Early checkpoints now wait until the replicas have applied the log that they started with. `restart_after_a_flood_writes_no_checkpoint_that_frees_no_log` tests it.
 
 ## Tests
 

@@ -55,6 +55,8 @@ pub(crate) struct Replica {
     pub checkpoint: Checkpoint,
     /// The files of an open shard, which only a job may use.
     pub shard_files: Option<FileSet>,
+    /// The end of the log that the replica has started with.
+    initial_last_index: u64,
     is_reopen_requested: bool,
     idle_since_ms: Option<u64>,
     pub consensus: consensus::Consensus,
@@ -116,6 +118,7 @@ impl Replica {
             id,
             shard_files: None,
             is_reopen_requested: false,
+            initial_last_index: raft.last_index(),
             idle_since_ms: None,
             consensus: consensus::Consensus::new(group, id, raft, &checkpoint),
             apply_queue: apply::ApplyQueue::new(identity, &checkpoint),

@@ -3,9 +3,9 @@
 //! The *pressure* is the part of that space that is used. A flow above [`MIN_SHARE_BYTES`] is refused
 //!
 //! - if its size, as a part of the largest flow's, exceeds the part of the space that is left, or
-//! - if it has taken more of that space than is left.
+//! - if it has taken more of that space than a quarter of what is left.
 //!
-//! So the largest flows stop first, and a flood that moves to a small flow takes at most half of the rest.
+//! So the largest flows stop first, and a flood that moves to a small flow takes a fifth of the rest.
 //! The sizes come from the shards, so they outlast a collector, and lack what has been revealed.
 
 use std::collections::BTreeMap;
@@ -23,6 +23,8 @@ use tokio::time::{sleep, timeout};
 use crate::Context;
 use crate::ingest::fair_share::{Flow, MIN_SHARE_BYTES};
 
+/// A flow may grow by the remaining space divided by this.
+const GROWTH_DIVISOR: u64 = 4;
 const READ_INTERVAL: Duration = Duration::from_millis(250);
 const SHARD_READ_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -73,7 +75,8 @@ impl DiskAccounts {
             let (free_percent, growth_bytes) = (100 - used_percent, get_growth(own));
             own.size_bytes > MIN_SHARE_BYTES.max(max_bytes * free_percent / 100)
                 || growth_bytes > MIN_SHARE_BYTES
-                    && growth_bytes * used_percent > total_growth_bytes * free_percent
+                    && GROWTH_DIVISOR * growth_bytes * used_percent
+                        > total_growth_bytes * free_percent
         });
         flows.map(|(&flow, own)| (flow, own.size_bytes)).collect()
     }
@@ -196,19 +199,19 @@ mod tests {
     }
 
     #[test]
-    fn flood_that_moves_to_a_small_flow_takes_half_of_the_space() {
+    fn flood_that_moves_to_a_small_flow_takes_a_fifth_of_the_space() {
         let accounts = DiskAccounts::default();
         record_sizes(&accounts, &[100_000, 500, 0]);
         record_sizes(&accounts, &[100_000, 505, 250]);
-        assert_eq!(list_excess_metrics(&accounts, 50), [0]);
-        assert_eq!(list_excess_metrics(&accounts, 55), [0, 2]);
-        assert_eq!(list_excess_metrics(&accounts, 95), [0, 2]);
+        assert_eq!(list_excess_metrics(&accounts, 20), [0]);
+        assert_eq!(list_excess_metrics(&accounts, 25), [0, 2]);
+        assert_eq!(list_excess_metrics(&accounts, 90), [0, 2]);
 
         // A restarted collector knows no growth, and refuses the flood after its next 1 MiB.
         let accounts = DiskAccounts::default();
         record_sizes(&accounts, &[100_000, 505, 250]);
         record_sizes(&accounts, &[100_000, 505, 252]);
-        assert_eq!(list_excess_metrics(&accounts, 55), [0, 2]);
+        assert_eq!(list_excess_metrics(&accounts, 25), [0, 2]);
     }
 
     #[test]

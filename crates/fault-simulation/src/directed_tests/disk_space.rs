@@ -630,3 +630,37 @@ fn checkpoints_that_free_no_log_leave_the_reserve_to_the_drain_after_a_flood() {
     }
     wait_for_replication(&mut simulation);
 }
+
+#[test]
+fn restart_after_a_flood_writes_no_checkpoint_that_frees_no_log() {
+    let mut simulation = start_cluster(Scenario {
+        shard_count: 6,
+        tuning: Tuning {
+            segment_bytes: RESERVE_BYTES / 2,
+            ..Tuning::default()
+        },
+        ..create_scenario(600, 1)
+    });
+    simulation.restart_with_budget(2048);
+    while simulation.hosts[&NodeId(1)].disk.get_used_bytes() < 5 * RESERVE_BYTES {
+        submit_reports(&mut simulation, None, Box::new(|_| {}));
+        simulation.run_for(50);
+    }
+    simulation.run_for(2000);
+    for id in STORAGE_NODES {
+        set_free_bytes(&simulation, id, RESERVE_BYTES * 9 / 8);
+    }
+    simulation.run_for(5000);
+    for id in STORAGE_NODES {
+        simulation.get_host_mut(id).get_job_delay_ms = |queue| match queue {
+            JobQueue::Replica(RaftGroupId::Shard(_, shard)) => 100 + 200 * u64::from(shard.0),
+            _ => 0,
+        };
+    }
+    simulation.restart_nodes();
+    simulation.run_for(10_000);
+    for id in STORAGE_NODES {
+        let free_bytes = get_node_free_bytes(&simulation, id);
+        assert!(free_bytes >= RESERVE_BYTES, "free_bytes={free_bytes}");
+    }
+}

@@ -93,6 +93,17 @@ impl ReplicaSet {
     /// oldest shards must fit together, and free more than they write.
     fn select_early_checkpoint(&self, disk: &DiskMonitor, log_id: LogId) -> Option<RaftGroupId> {
         let log = self.get_log(log_id).filter(|_| log_id != LogId::Metadata)?;
+        // After a restart, the applied part of the log looks small, and its checkpoint frees only that.
+        let is_reapplying = |replica: &Replica| {
+            !replica.consensus.is_paused
+                && replica.apply_queue.applied_index < replica.initial_last_index
+        };
+        if self
+            .range(log_id.groups())
+            .any(|(_, replica)| is_reapplying(replica))
+        {
+            return None;
+        }
         let replicas = (self.range(log_id.groups()))
             .filter(|(_, replica)| replica.is_active() || replica.consensus.is_paused);
         let mut replicas =
