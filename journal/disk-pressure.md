@@ -43,6 +43,11 @@ So the flood gets half of the shared space, which lets a day with a small excess
 A test of these rules found another bug. A restart of all nodes took 7 to 22 MiB of free space, which stopped all metrics. While a replica applied its log again, the applied part looked small,
 and an early checkpoint seemed to free the whole log. Early checkpoints now wait until the replicas have applied the log that they started with. `restart_after_a_flood_writes_no_checkpoint_that_frees_no_log` tests it.
 
+## Not solved
+
+A flood that keeps moving still reaches the reserve. A restart also forgets each flow's growth, so the smaller floods are admitted again for a moment. After four metrics and a restart, 62 MiB of a reserve of 64 were free.
+The baseline of the growth would have to be replicated, and the collectors would need their own charges for the last second.
+
 ## Tests
 
 `floods.rs` and `drain_of_a_short_epoch_leaves_half_of_the_space_despite_the_flood_of_a_long_one` in the collector, the unit tests of `disk_shares.rs`, and `checker/known_issues/test_fixed_floods.py` on real processes.

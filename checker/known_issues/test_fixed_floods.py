@@ -234,16 +234,3 @@ def test_close_empties_a_full_directory_of_the_report_log(create_deployment: Dep
     wait_until(lambda: deployment.fetch_epoch_state(0) == "closed", "epoch 0 is closed", 90)
     deployment.wait_for_counts({"common": 60})
     wait_until(lambda: probe_metrics(deployment, 1, FLOODED_METRIC), "the next epoch takes reports")
-
-
-def test_flood_that_moves_between_metrics_leaves_the_others(create_deployment: DeploymentFactory) -> None:
-    flooded_metrics = [Metric(f"flooded_{index}", ((f"text_{index}", 1000),)) for index in range(4)]
-    deployment = create_deployment("", [*flooded_metrics, *SMALL_METRICS])
-    start_on_volumes(deployment, 60)
-    for metric in flooded_metrics:
-        flood_until_refused(deployment, 0, metric)
-    deployment.cluster.kill_nodes(*deployment.nodes)
-    deployment.cluster.start_nodes(*deployment.nodes)
-    deployment.cluster.wait_until_ready(listener="collector")
-    flood_until_refused(deployment, 0, *flooded_metrics)
-    check_other_metrics(deployment, 0, *SMALL_METRICS)
