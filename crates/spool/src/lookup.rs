@@ -23,7 +23,7 @@ use crate::message::{
 };
 use crate::replication::Replication;
 use crate::state::context::{Context, Purpose};
-use crate::state::peers::OWN_INDEX;
+use crate::state::peers::{OWN_INDEX, Peer};
 use crate::state::receipts::truncate_receipt;
 use crate::state::{denials, shared_commits, unconfirmed_copies};
 use crate::{Action, PreparedUpload, Refusal};
@@ -282,6 +282,11 @@ impl ReceiptLookup {
             if !self.has_successor_answer {
                 return answer_upload(context, id, Err(Refusal::NoPeer));
             }
+            let reaches_cluster = |peer: &Peer| peer.is_reachable() && peer.status.can_deliver;
+            if context.directive.is_none() && context.peers.iterate_neighbors().any(reaches_cluster)
+            {
+                return answer_upload(context, id, Err(Refusal::NoClusterState));
+            }
         }
         (lookup.upload.pool.is_repeat, lookup.upload.ballot) = (!is_first_copy, self.ballot);
         replication.handle_upload(context, id, lookup.upload);
@@ -324,7 +329,10 @@ impl ReceiptLookup {
         })];
         let is_repeated = self.running.iter().any(|lookup| lookup.is_repeated);
         self.has_successor_answer = false;
-        for index in self.peer_indexes.clone() {
+        // Before the first directive, only the neighbors are known.
+        let mut indexes = self.peer_indexes.clone();
+        indexes.extend(context.peers.neighbors());
+        for index in indexes {
             let peer = &context.peers[index];
             // A neighbor's polls show whether it is down, or of release 0.3, which has no lookup.
             let lacks_lookup = peer.is_reachable() && peer.extension.is_none();
@@ -413,9 +421,11 @@ impl Lookup {
         let removed_count = count_statuses(|status| status.follows_removal).min(1);
         let relay_count = self.statuses.len() + hidden_count.max(removed_count);
         let denial_count = count_statuses(|status| status.denies_write && status.denies_copy);
-        count_statuses(|status| status.denies_write) == relay_count
-            || count_statuses(|status| status.denies_copy) == relay_count
-            || denial_count + 1 >= relay_count
+        // The configuration may lack relays that have joined.
+        context.directive.is_some()
+            && (count_statuses(|status| status.denies_write) == relay_count
+                || count_statuses(|status| status.denies_copy) == relay_count
+                || denial_count + 1 >= relay_count)
     }
 }
 

@@ -1,7 +1,7 @@
 //! A repeated upload is stored once if a relay has it, and on time if none can have it.
 
 use asterism_envelope::{RelayRole, RetryQuery};
-use asterism_spool::{JournalObserver, SpoolSettings, UploadFailure};
+use asterism_spool::{JournalObserver, Refusal, SpoolSettings, UploadFailure};
 use asterism_storage::MemoryDisk;
 
 use crate::harness::*;
@@ -244,6 +244,33 @@ fn holder_that_has_started_with_a_wrong_clock_does_not_deny_its_copy() {
         let observer = world.journal_observer.unwrap();
         assert_eq!(observer.duplicate_count(), 0, "offset_ms={offset_ms}");
     }
+}
+
+#[test]
+fn relay_that_has_started_without_the_cluster_stores_no_second_copy() {
+    // Relay 3 is a neighbor of relay 4, and the holders 0 and 1 are not.
+    for index in [0, 3] {
+        let mut world = start_world(1);
+        world.journal_observer = Some(JournalObserver::default());
+        world.submit_envelopes(index, 0, EPOCH, false, 200);
+        world.await_answer(0).unwrap();
+        world.is_cluster_up = false;
+        world.restart_relay(4);
+        world.run_for(2 * TAKEOVER_MS);
+        count_timely_envelopes(&mut world, 4);
+        assert_eq!(world.journal_observer.unwrap().duplicate_count(), 0);
+    }
+}
+
+#[test]
+fn only_relay_without_the_cluster_leaves_a_retry_to_the_others() {
+    let mut world = start_world(7);
+    world.relays[4].reaches_cluster = false;
+    world.restart_relay(4);
+    world.run_for(2000);
+    world.submit_envelopes(4, 0, EPOCH, true, 200);
+    assert_eq!(world.await_answer(0), Err(Refusal::NoClusterState.into()));
+    assert_eq!(count_timely_envelopes(&mut world, 5), 200);
 }
 
 #[test]
