@@ -1,5 +1,7 @@
 # A boot long after a forced removal marked a complete epoch
 
+*[Witnesses outside the relays](relay-witnesses.md) have since replaced the rules, limits and expected failures that this entry describes.*
+
 **Found by** the fault simulation, in seed 86394 with relays of an earlier commit. It was not shown with real processes.
 
 **Symptom.** A relay was removed by force before its neighbors had seen it fail. Their handover waited for another relay that was unreachable. One of them booted 52 s later, and the open epochs were marked incomplete.

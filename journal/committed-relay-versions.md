@@ -1,5 +1,7 @@
 # Outage IDs did not show which of two states was the later one
 
+*[Witnesses outside the relays](relay-witnesses.md) have since replaced the rules, limits and expected failures that this entry describes.*
+
 **Found by** a review of [the fix for outdated collectors](outdated-relay-versions.md).
 
 **Symptom.** A relay returned from a snapshot, one neighbor had been down since, and the other lost its disk. All collectors restarted, and the first to answer had saved no version since the snapshot.

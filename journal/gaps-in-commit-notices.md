@@ -1,5 +1,7 @@
 # Rollbacks that the commit notices missed
 
+*[Witnesses outside the relays](relay-witnesses.md) have since replaced the rules, limits and expected failures that this entry describes.*
+
 **Found by** an independent, model-run test of the relays, with real processes, after [a third relay became a witness](third-relay-as-witness.md).
 
 **Symptom.** One holder returned to a snapshot of its last second, and the other lost its disk. Confirmed reports were lost without a mark, although a third relay ran in contact throughout.

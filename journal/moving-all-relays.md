@@ -1,6 +1,8 @@
 # Moving two relays at once marks a complete epoch
 
-**Found by** an independent, model-run test, and shown with real processes. It is not fixed.
+*[Witnesses outside the relays](relay-witnesses.md) have since replaced the rules, limits and expected failures that this entry describes.*
+
+**Found by** an independent, model-run test, and shown with real processes.
 
 **Symptom.** Three relays were stopped with SIGTERM, and started on copies of their `data/`. All 110 reports counted, but the epoch was marked incomplete.
 

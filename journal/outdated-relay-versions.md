@@ -1,5 +1,7 @@
 # One outdated collector hid a relay's rollback
 
+*[Witnesses outside the relays](relay-witnesses.md) have since replaced the rules, limits and expected failures that this entry describes.*
+
 **Found by** an independent, model-run test of the [saved versions](saved-relay-versions.md), whose regression it was.
 
 **Symptom.** A relay returned from a snapshot since which one neighbor had been down, the other neighbor lost its disk, and all collectors restarted. The first collector to answer had been down,

@@ -19,6 +19,8 @@ Test: `restart_continues_the_delay_of_a_large_segment_that_has_waited_for_source
 
 ## Without a fix
 
+*[Witnesses outside the relays](relay-witnesses.md) have since dropped the first premise below, and fixed the four cases and the three snapshots.*
+
 Two relays must confirm uploads while they reach no other server, also after a restart, or an outage of the cluster would stop the clients. A collector must not learn when uploads arrive, and a client shows its receipt to nobody.
 So in each case below, two runs leave the same bytes on every surviving disk and the same messages at every server. One has lost a confirmed upload, and any rule treats both alike.
 

@@ -12,4 +12,4 @@ Even then it keeps the file, and skips unreadable blocks only once the epoch dra
 **Tests.** `crates/spool/tests/spool/read_errors.rs`, above all `short_outage_of_both_copies_loses_nothing_and_marks_nothing`.
 
 **Cost.** If both copies have a bad sector, the file's readable envelopes wait until the close, and both relays answer 503 on `/healthz` until then.
-An outage of both copies that lasts 10 minutes, or includes a restart of both relays, still marks the epoch, although nothing is lost.
+An outage of both copies that lasts 10 minutes, or includes a restart of both relays, marked the epoch, until [a later fix](false-marks-by-relays.md).

@@ -1,5 +1,7 @@
 # A rollback without a boot needed no witness
 
+*[Witnesses outside the relays](relay-witnesses.md) have since replaced the rules, limits and expected failures that this entry describes.*
+
 **Found by** a new run of the script for [a snapshot beside an empty disk](unwitnessed-relay-disk.md).
 
 **Symptom.** The same: 50 of 110 confirmed reports, without a mark. The snapshot was restored without a new mount of the volume.

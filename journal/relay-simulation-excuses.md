@@ -31,3 +31,11 @@ That is `known_issue_restart_without_a_witness_beside_an_empty_disk_marks_the_ep
 | `--relay-zones 62000000 150` | One intact relay took a new disk ID, because its start had no witness |
 
 After the correction, one of those six still fails. In seed 61000040, a first attempt is delivered 121 ms later than the check permits without faults, at a `max_delay` of 2 s and round trips of 150 ms. The flag of its later retry had excused that before.
+
+## Three more excuses, removed with the witnesses
+
+| Excuse | Now |
+|---|---|
+| Any epoch could be marked after a boot beside a forced removal, from 2 s before its start | Deleted |
+| Any epoch could be marked in a scenario that may destroy several relays' disks | Only the epochs that were open or announced while two relays had lost data, and not both were restored. Relays confirm uploads from the announcement on, so that part stays. |
+| With overlapping faults, any fault of a relay postponed every deadline | Only while two relays are impaired, or the nodes lack a majority. Overlapping faults of the nodes and an outage of the store still postpone them. |

@@ -1,5 +1,7 @@
 # A further start, or a relay that was down since the snapshot, counted as a witness
 
+*[Witnesses outside the relays](relay-witnesses.md) have since replaced the rules, limits and expected failures that this entry describes.*
+
 **Found by** an independent, model-run test of the relays.
 
 **Symptom.** As for [a snapshot beside an empty disk](unwitnessed-relay-disk.md): 50 of 110 confirmed reports, without a mark.

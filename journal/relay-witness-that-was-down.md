@@ -1,5 +1,7 @@
 # A relay that was down counted as the witness of a snapshot
 
+*[Witnesses outside the relays](relay-witnesses.md) have since replaced the rules, limits and expected failures that this entry describes.*
+
 **Found by** a review of the argument in [the journal](unwitnessed-relay-disk.md), and shown with real processes.
 
 **Symptom.** One of three relays was down. The second lost its disk, the third returned from a block-level snapshot, and the nodes had restarted. The epoch closed as complete with 50 of 110 confirmed reports.

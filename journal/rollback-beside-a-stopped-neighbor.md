@@ -1,5 +1,7 @@
 # A rollback while the other holder is down
 
+*[Witnesses outside the relays](relay-witnesses.md) have since replaced the rules, limits and expected failures that this entry describes.*
+
 Found by a model-run reading of the history, and shown on real processes by an independent, model-run test.
 
 Two relays confirmed 60 clients while they reached no collector. One then started on a snapshot from before that, without a boot, while the other was down.

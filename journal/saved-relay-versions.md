@@ -1,5 +1,7 @@
 # A restart of all collectors hid a relay's rollback
 
+*[Witnesses outside the relays](relay-witnesses.md) have since replaced the rules, limits and expected failures that this entry describes.*
+
 **Found by** independent, model-run tests of the relays, and a review of the fixes for them.
 
 **Symptom.** After a restart of all collectors, a relay's snapshot lost confirmed reports without a mark if [its only neighbor stayed down](relay-rollback-without-a-boot.md),

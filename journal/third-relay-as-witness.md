@@ -1,5 +1,7 @@
 # A running third relay missed a rollback of the last seconds
 
+*[Witnesses outside the relays](relay-witnesses.md) have since replaced the rules, limits and expected failures that this entry describes.*
+
 **Found by** a review of [the argument for two relays](unwitnessed-relay-disk.md). It was not shown with real processes.
 
 **Symptom.** One holder of an upload returned from a snapshot of its last seconds, and the other did too or lost its disk. The upload was lost without a mark, although a third relay ran throughout.

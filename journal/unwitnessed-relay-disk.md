@@ -1,5 +1,7 @@
 # A snapshot beside an empty disk lost reports without a mark
 
+*[Witnesses outside the relays](relay-witnesses.md) have since replaced the rules, limits and expected failures that this entry describes.*
+
 **Found by** a review of the journal, the tests and the documents' limits.
 
 **Symptom.** One of two relays lost its disk, the other returned from a block-level snapshot, and the nodes had restarted. The epoch closed as complete with 50 of 110 confirmed reports.
