@@ -39,3 +39,10 @@ After the correction, one of those six still fails. In seed 61000040, a first at
 | Any epoch could be marked after a boot beside a forced removal, from 2 s before its start | Deleted |
 | Any epoch could be marked in a scenario that may destroy several relays' disks | Only the epochs that were open or announced while two relays had lost data, and not both were restored. Relays confirm uploads from the announcement on, so that part stays. |
 | With overlapping faults, any fault of a relay postponed every deadline | Only while two relays are impaired, or the nodes lack a majority. Overlapping faults of the nodes and an outage of the store still postpone them. |
+
+With these checks, 380 fresh seeds of `--relays` passed, and 357 of 360 of `--relay-zones`.
+
+| Seed | Cause |
+|---|---|
+| 96000137 | [Receipts of a deleted epoch](receipts-of-a-deleted-epoch.md), which is fixed |
+| 96000105, 96000295 | The relays of one zone had lost their disks and were down, when the only relay of another zone was removed before its replacement had joined. The ring of two zones paired the lost relays, and the cluster then marked their two losses. It cannot know that they lost their disks before it paired them. `known_issue_removal_during_the_loss_of_a_zone_marks_the_epoch` shows it. A fix could keep a leaving relay in the ring until a joining one is in it. |

@@ -14,4 +14,4 @@ No loss escapes in that time, because a relay with such a file neither drains it
 **Cost.** A real loss is marked 90 s later.
 
 **What remains.** [Damage that a start finds](relay-damage-at-a-start.md) needed a further fix. A relay that boots within seconds of a neighbor's death still marks the open epochs if that neighbor is removed by force:
-its disk may be a snapshot, and the relay that could have shown that is gone. Dropping that mark would hide real losses. `known_issue_boot_beside_a_relay_that_is_removed_by_force_marks_the_epoch` shows it.
+its disk may be a snapshot, and the relay that could have shown that is gone. Dropping that mark would hide real losses. [Witnesses](false-marks-by-relays.md) have since ended that mark.

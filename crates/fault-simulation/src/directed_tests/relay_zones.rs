@@ -102,3 +102,26 @@ fn pair_of_an_earlier_ring_counts_only_while_it_shares_a_file() {
         assert_eq!(is_marked, session_count > 0);
     }
 }
+
+/// The removal leaves two zones, so the ring pairs the two lost relays, which have never shared a file.
+#[test]
+#[should_panic(expected = "a complete epoch is marked")]
+fn known_issue_removal_during_the_loss_of_a_zone_marks_the_epoch() {
+    let relays = RelayScenario {
+        data_loss: Some(DataLoss::RelayDisks),
+        ..create_fleet("aabc", FLEET.max_delay_ms)
+    };
+    let mut simulation = start_fleet(40, 10, relays);
+    simulation.wait_for_zone_tolerance(5000);
+    assert_eq!(simulation.run_sessions(30, 20), 30);
+    for id in [RelayId(10), RelayId(20)] {
+        simulation.erase_relay_disk(id, 10_000);
+    }
+    simulation.replace_relay(RelayId(30), false);
+    simulation.wait_for_first_close();
+    assert_eq!(simulation.count_waiting_reports(), 0);
+    assert!(
+        !simulation.is_incomplete(Epoch::new(0)),
+        "a complete epoch is marked"
+    );
+}

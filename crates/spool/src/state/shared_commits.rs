@@ -528,11 +528,12 @@ fn sends_fingerprints(context: &Context, peer_index: usize) -> bool {
         || (context.receipts.are_peers_upgraded && !has_answered)
 }
 
+/// A cached configuration and a clock that is behind can give a deleted epoch a new record.
 pub(super) fn is_open(record: &Record, epoch: Epoch) -> bool {
     record
         .epochs
         .get(&epoch)
-        .is_some_and(|epoch| !epoch.is_closed)
+        .is_some_and(|epoch| !epoch.is_closed && epoch.cluster_state.is_some())
 }
 
 fn hash_context(context: &Context) -> u32 {

@@ -350,3 +350,23 @@ fn file_whose_key_is_lost_needs_no_second_copy() {
     assert_eq!(world.get_status(0).single_copy_count, 0);
     assert!(world.get_report(0).copy_holders.is_some());
 }
+
+#[test]
+fn restart_with_a_clock_that_is_behind_saves_no_receipt_of_a_deleted_epoch() {
+    let mut world = World::start();
+    world.run_until(CUTOFF_MS - 1000);
+    world.send_uploads(0, 0..1);
+    world.epochs.insert(EPOCH, RelayEpochState::Closed);
+    world.relays[0].clock_offset_ms = 3 * CLOSE_MS as i64;
+    world.run_for(4000);
+    world.epochs.remove(&EPOCH);
+    world.run_for(3000);
+    // The successor still has the commit in memory, and the cached configuration names its epoch.
+    world.relays[0].clock_offset_ms = -(CLOSE_MS as i64) / 2;
+    world.restart_relay(0);
+    world.serve_configuration(0);
+    for _ in 0..30 {
+        world.run_for(100);
+        assert!(!world.get_report(0).stored_epochs.contains(&EPOCH));
+    }
+}

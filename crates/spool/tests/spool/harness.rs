@@ -232,6 +232,12 @@ impl World {
             Some(SpoolState::open(settings, &relay.disk, self.rng.random(), now).unwrap());
         relay.process_id += 1;
         relay.transfers.clear();
+        self.serve_configuration(index);
+        self.schedule_input(index, 0, Input::SyncTimer);
+    }
+
+    /// Tells the spool that its relay gives clients the configuration of [`EPOCH`].
+    pub fn serve_configuration(&mut self, index: usize) {
         let configuration = EpochConfiguration {
             schedule: SCHEDULE.into(),
             epoch: EPOCH,
@@ -246,7 +252,6 @@ impl World {
             retired_metric_ids: BTreeSet::new(),
         };
         self.apply_event(index, Event::Configuration(configuration));
-        self.schedule_input(index, 0, Input::SyncTimer);
     }
 
     pub fn kill_relay(&mut self, index: usize) {
