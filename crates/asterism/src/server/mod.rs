@@ -18,8 +18,8 @@ use tokio_util::sync::CancellationToken;
 
 use crate::config::Config;
 use crate::process::{
-    disable_core_dumps, disable_huge_pages, ignore_hangup, limit_retained_memory,
-    wait_for_termination,
+    disable_core_dumps, disable_huge_pages, ignore_hangup, limit_free_memory,
+    limit_retained_memory, wait_for_termination,
 };
 
 /// Connections, evaluations and a node's replicas have threads of their own.
@@ -27,12 +27,18 @@ const WORKER_THREAD_COUNT: usize = 2;
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(30);
 /// Below this budget, the free memory that the allocator keeps could exceed the budget itself.
 const SMALL_MEMORY_BUDGET_MIB: usize = 256;
+/// A node keeps no free memory above twice its budget, which is half of its RAM by `docs/sizing.md`.
+const RESIDENT_BYTES_PER_BUDGET_MIB: u64 = 2 << 20;
 
 /// Runs the services of `config` until a termination signal or a fatal error.
 pub fn run_server(config: Config, stop_on_stdin_close: bool) -> Result<()> {
-    if (config.cluster.as_ref()).is_some_and(|own| own.memory_budget_mib < SMALL_MEMORY_BUDGET_MIB)
-    {
-        limit_retained_memory();
+    match config.cluster.as_ref().map(|own| own.memory_budget_mib) {
+        Some(..SMALL_MEMORY_BUDGET_MIB) => limit_retained_memory(),
+        Some(budget_mib) => {
+            limit_free_memory((budget_mib as u64).saturating_mul(RESIDENT_BYTES_PER_BUDGET_MIB))
+                .context("cannot start the thread that releases free memory")?;
+        }
+        None => {}
     }
     logging::initialize_logging(config.log);
     let result = run_until_stopped(config, stop_on_stdin_close);
