@@ -23,7 +23,7 @@ use self::faults::inject_fault;
 pub use self::transaction::{Transaction, revert_interrupted_command, run_transaction};
 pub use crate::input::read_file;
 
-const TEMPORARY_PREFIX: &str = ".tmp";
+const TEMPORARY_PREFIX: &str = ".asterism-tmp-";
 
 /// Precedes each change on the disk, so that a test can make it fail.
 #[cfg(not(test))]

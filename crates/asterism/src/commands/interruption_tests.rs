@@ -176,7 +176,10 @@ fn repetition_of_a_killed_retirement_removes_one_key() {
     let log_path = root.path().join(".undo-log");
     let log = fs::read_to_string(&log_path).unwrap();
     fs::write(&log_path, log + "{\"file\":{\"pa").unwrap();
+    let temporary_path = root.path().join("node-2/.asterism-tmp-abcdef");
+    fs::write(&temporary_path, "secret").unwrap();
     run_line(root.path(), line).unwrap();
+    assert!(!temporary_path.exists());
     for node in ["node-1", "node-2", "node-3"] {
         let text = fs::read_to_string(root.path().join(node).join("signing-key.toml")).unwrap();
         assert_eq!(

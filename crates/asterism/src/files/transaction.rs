@@ -6,7 +6,7 @@
 //! the first attempt, and no command needs to recognize its own partial results.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, TryLockError};
 use std::io::{self, BufRead, BufReader, ErrorKind, Seek, Write};
 use std::marker::PhantomData;
@@ -314,7 +314,7 @@ impl Changes {
                 let path = entry.path();
                 if !self.files.contains_key(&path)
                     && !self.directories.contains(&path)
-                    && !(entry.file_name().to_string_lossy()).starts_with(TEMPORARY_PREFIX)
+                    && !is_temporary(&entry)
                 {
                     return Ok(Some(path));
                 }
@@ -332,6 +332,17 @@ impl Changes {
                     .with_context(|| format!("cannot remove {}", path.display()))?;
             }
         }
+        // A killed write leaves its temporary file, which may have a secret.
+        let directories = self.files.keys().filter_map(|path| path.parent());
+        for directory in BTreeSet::from_iter(directories) {
+            for entry in directory.read_dir().into_iter().flatten().flatten() {
+                if is_temporary(&entry) {
+                    let path = entry.path();
+                    delete_file(&path)
+                        .with_context(|| format!("cannot remove {}", path.display()))?;
+                }
+            }
+        }
         for (path, FileHistory { former_content, .. }) in &self.files {
             if read_content(path)? != *former_content {
                 match former_content {
@@ -343,6 +354,10 @@ impl Changes {
         }
         Ok(())
     }
+}
+
+fn is_temporary(entry: &fs::DirEntry) -> bool {
+    (entry.file_name().to_string_lossy()).starts_with(TEMPORARY_PREFIX)
 }
 
 fn read_content(path: &Path) -> Result<Option<Vec<u8>>> {
