@@ -114,11 +114,14 @@ define_codes! {
         "Start the node, which deletes before it serves. Otherwise run `asterism node remove`, \
          and once that has finished, erase the node's data directory.";
     ResultsDisputed = "results_disputed", Critical Condition,
-        "Start every replica of the shard, so that a majority decides. If all are up, stop the \
-         node whose hardware is suspect and start it without its data directory.";
+        "Start every replica of the shard with its disk, so that a majority decides. An empty disk \
+         copies the leader's state, right or wrong. So if all are up or a disk is lost, test the \
+         nodes' hardware, and start a node without its data directory only while a tested one leads \
+         the shard.";
     ResultDiverged = "result_diverged", Critical Incident,
         "The published results are the majority's. Test the node's memory and disk. Once `asterism \
-         node check-stop` approves it, start it without its data directory. Then run `asterism acknowledge result_diverged`.";
+         node check-stop` approves it, start it without its data directory. Then run \
+         `asterism acknowledge result_diverged`.";
     CertificateExpired = "certificate_expired", Critical Condition,
         "Run `asterism certificates renew` before any node restarts. The node's connections outlast \
          its certificate, but new ones fail.";
@@ -214,6 +217,9 @@ define_codes! {
     ReportLogUnreachable = "report_log_unreachable", Warning Condition,
         "The store works for other nodes. Repair this node's network path or mount, its credentials \
          or its clock.";
+    ResultsNotLogged = "results_not_logged", Warning Condition,
+        "Wait while the nodes upload them, and start those that are down. Keep the nodes' disks and any \
+         former store until then, because `asterism recover` could not restore these results.";
     ArchiveFailing = "archive_failing", Warning Condition,
         "Read the node's log, and repair its archive or its credentials. The epochs do not expire \
          meanwhile.";

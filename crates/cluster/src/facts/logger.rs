@@ -322,6 +322,24 @@ impl FactLogger {
         })
     }
 
+    /// Lists the closed epochs whose results a loss of the nodes' disks would destroy.
+    pub fn find_result_cause(&self) -> Option<Cause> {
+        let metadata = self.get_logged_metadata()?;
+        let results =
+            (metadata.iterate_placements()).filter_map(|(group, _)| metadata.get_result(group));
+        let epochs = results
+            .filter(|result| self.is_upload_due(result))
+            .map(|result| result.epoch);
+        let epochs = BTreeSet::from_iter(epochs);
+        let message = "The report log lacks results of closed epochs";
+        (!epochs.is_empty())
+            .then(|| Cause::new(CauseCode::ResultsNotLogged, message).with_epochs(epochs))
+    }
+
+    fn is_upload_due(&self, result: &ResultId) -> bool {
+        !self.logged_results.contains(result) || self.audit.incomplete_results.contains(result)
+    }
+
     pub fn find_key_cause(&self) -> Option<Cause> {
         find_key_cause(&self.other_keys)
     }
@@ -699,10 +717,7 @@ impl FactLogger {
         }
         let mut select_upload =
             |results: &mut dyn Iterator<Item = ResultId>| -> Option<(ResultId, NodeId)> {
-                let results = results.filter(|result| {
-                    !self.logged_results.contains(result)
-                        || self.audit.incomplete_results.contains(result)
-                });
+                let results = results.filter(|result| self.is_upload_due(result));
                 let uploads = results.flat_map(|result| {
                     let shard = metadata.get_shard(result.epoch, result.shard).into_iter();
                     let holders = shard.flat_map(|own| {

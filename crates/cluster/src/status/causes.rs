@@ -36,6 +36,7 @@ impl Inspector<'_> {
             .chain(self.randomness.list_causes(self.context, self.sync))
             .chain(self.facts.find_cause())
             .chain(self.facts.find_key_cause())
+            .chain(self.facts.find_result_cause())
             .chain(self.find_store_cause())
             .chain(services.values().flatten().cloned())
             .map(|cause| cause.with_nodes([self.node_id()]));

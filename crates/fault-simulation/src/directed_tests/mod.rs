@@ -40,6 +40,7 @@ mod report_log;
 mod restarts;
 mod restore_status;
 mod restored_clusters;
+mod result_uploads;
 mod retries;
 mod reveal_retry;
 mod rollbacks;
