@@ -32,5 +32,5 @@ healthy until its successor asks to join, so replicas on nodes that are starting
 
 ## Limits
 
-The check holds no lock, so two operators can each be told that a different node is safe. It does not know which nodes
+The check held no lock, so two operators could each be told that a different node is safe, until it [announced its stop](stop-check.md). It does not know which nodes
 run a collector. `/healthz` reads the node's last published view, so it does not notice a consensus thread that hangs.
