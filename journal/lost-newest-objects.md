@@ -29,6 +29,13 @@ A stream without its last objects looks complete. Only the writing process recor
 
 The tests are in `crates/fault-simulation/src/directed_tests/lost_objects.rs`. One of them draws the lost objects and disks at random.
 
+## Cost
+
+By its encoding, the entry has 12 to 15 bytes of payload, besides the header of any entry. A shard gets one for each object that it has a part of, in the same write as the intake, and it does not wake the state machine.
+A rebuild waits for one more commit of the metadata, and after a lost majority for one listing per stream. Until the cluster version is 6, no lengths are recorded.
+
+On real processes, the first case now keeps 100 clients after `recover`, and the second is marked.
+
 ## What failed
 
 - The first version also recorded the streams of secrets. A check of intact shards then marked an epoch whose store had lost an idle stream of secrets. Those streams are now recorded only once a replay has read them. A store that loses the newest secret, but keeps the reports that follow it, therefore stays unnoticed. That matters only if the rebuild then fails to open that group.

@@ -29,6 +29,20 @@ A replay has another order than the arrival, so it met the invalid shares before
 
 The tests are in `crates/fault-simulation/src/directed_tests/logged_secrets.rs` and `crates/shard/tests/state_machine/secrets.rs`.
 
+## What failed
+
+The end of a rebuild first waited until no secret was pending. Under a steady stream of reveals one always is, so each round of its barrier now waits only for the secrets that were pending in it.
+
 ## Cost
+
+The time from the acknowledgement of a value's 50th report until a read showed its row, for one layer, on three nodes with a local directory as the store. Each run had 30 values, on a busy machine.
+The earlier code was a release build and the new code a dev build, so the difference may overstate the cost.
+
+| Code | Median of two runs | Slowest |
+|---|---|---|
+| Before | 165 and 188 ms | 247 ms |
+| After | 241 and 246 ms | 295 ms |
+
+The leader looks for pending secrets once per tick of 50 ms. A remote store adds a write, a read and the listing that confirms the marker's absence, for each layer.
 
 A value that reaches its threshold just before an outage of the store appears only after it.
