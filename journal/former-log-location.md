@@ -30,6 +30,9 @@ A copy has this cluster's snapshots and keys, so it passes every check of the co
 
 The tests are in `crates/fault-simulation/src/directed_tests/moved_logs.rs` and `crates/asterism/src/setup/log_move.rs`. On real processes, the first case now ends with 240 of 240 reports and no mark.
 
+The first version of that command overwrote each former key before it deleted it. An independent, model-run test copied the log with hard links, so that destroyed the new keys too, and a recovery had 0 of 100 reports.
+A file with a further link is now only unlinked, and a copy that reaches the former files through a symbolic link is refused.
+
 ## Cost and limits
 
 A start costs one write, one deletion and a listing for each peer that starts. A running cluster makes no further request.

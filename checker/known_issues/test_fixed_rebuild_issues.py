@@ -45,8 +45,9 @@ def test_survivor_stays_if_the_store_loses_the_newest_objects(
         "the log has a gap",
     )
     deployment.cluster.run_command("recover", "--yes")
-    counts, _ = deployment.wait_for_read()
+    counts, is_marked = deployment.wait_for_read()
     check_promise(counts == {"common": 100}, f"node 3 had 100 clients, and the counts are {counts}")
+    check_promise(is_marked, "nothing proves that node 3 had every report, but the epoch has no mark")
 
 
 def test_end_of_a_stream_is_recorded_after_a_restart(

@@ -80,7 +80,7 @@ impl Simulation {
         }
     }
 
-    /// Returns the time before which each committed report must be visible. A row waits for its secret
+    /// Returns the time by whose commits each row must exist. A row waits for its secret
     /// to be logged, so an outage of the store delays the rows that were not due when it began.
     fn get_visible_commit_ms(&self, due_ms: u64) -> u64 {
         let delay_ms = match self.scenario.profile {
@@ -213,11 +213,19 @@ impl Simulation {
             return;
         };
         let epoch = self.draw_schedule(0).epoch_at(due_ms);
-        let commit_ms = self.get_visible_commit_ms(due_ms);
-        let (_, due_rows) = self.model.compute_rows(epoch, |tracked| {
-            (tracked.committed_ms).is_some_and(|time_ms| time_ms <= commit_ms)
-                && !self.model.may_be_lost(tracked)
-        });
+        let compute_rows = |commit_ms| {
+            let (_, rows) = self.model.compute_rows(epoch, |tracked| {
+                (tracked.committed_ms).is_some_and(|time_ms| time_ms <= commit_ms)
+                    && !self.model.may_be_lost(tracked)
+            });
+            rows
+        };
+        let (mut due_rows, commit_ms) = (compute_rows(due_ms), self.get_visible_commit_ms(due_ms));
+        // Only a new row waits for the store. The counts of the others are due as always.
+        if commit_ms < due_ms {
+            let earlier_rows = compute_rows(commit_ms);
+            due_rows.retain(|key, _| earlier_rows.contains_key(key));
+        }
         self.collect_due_rows(process, (epoch, ShardId(0)), Rows::new(), due_rows);
     }
 

@@ -152,8 +152,7 @@ async fn move_log(
     );
     former_configs.dedup_by(|own, other| own.s3.is_some() && is_same_store(own, other));
     for former in former_configs {
-        (finish_log_move(&*former.open_store()?, &*new_store).await)
-            .context("cannot move the report log")?;
+        (finish_log_move(&former, new_config).await).context("cannot move the report log")?;
     }
     Ok(())
 }

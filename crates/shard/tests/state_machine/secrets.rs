@@ -100,7 +100,7 @@ fn secret_publishes_no_row_below_the_threshold() {
     assert_eq!(fixture.read_idle_rows(), Rows::new());
 }
 
-/// Returns shards of an epoch with a report log that have the reports of 50 clients.
+/// Returns shards of an epoch with a report log.
 fn create_logged_fixture() -> Fixture {
     let mut fixture = Fixture::new(3, 3);
     fixture.shards = LocalShards::with_identity(ShardIdentity {
@@ -112,7 +112,6 @@ fn create_logged_fixture() -> Fixture {
         has_report_log: true,
     });
     fixture.shards.define_metrics(&fixture.metrics);
-    fixture.submit_clients(0..50, &VALUES);
     fixture
 }
 
@@ -135,6 +134,7 @@ fn read_pending_secrets(fixture: &mut Fixture) -> Vec<u8> {
 #[test]
 fn group_of_a_logged_epoch_stays_sealed_until_its_secret_is_committed() {
     let mut fixture = create_logged_fixture();
+    fixture.submit_clients(0..50, &VALUES);
     for depth in 0..3 {
         let secrets = read_pending_secrets(&mut fixture);
         // The group takes further shares meanwhile, valid or not.
@@ -154,6 +154,7 @@ fn group_of_a_logged_epoch_stays_sealed_until_its_secret_is_committed() {
 #[test]
 fn close_waits_without_exchanges_for_the_secret_of_each_layer() {
     let mut fixture = create_logged_fixture();
+    fixture.submit_clients(0..50, &VALUES);
     for replica in &mut fixture.shards.replicas {
         replica.apply_command(Command::CloseIntake.encode());
     }
@@ -166,4 +167,30 @@ fn close_waits_without_exchanges_for_the_secret_of_each_layer() {
     fixture.close_epoch();
     let expected = build_path_rows(&VALUES, [(50, 50); 3]);
     assert_eq!(fixture.shards.read_rows(), expected);
+}
+
+/// The numbers of invalid shares need a retry, a deep search and the exclusion of a burst.
+#[test]
+fn secret_that_a_retry_or_a_search_recovers_is_pending_too() {
+    for invalid_counts in [[1, 1], [1, 2], [0, 10]] {
+        let mut fixture = create_logged_fixture();
+        for (invalid_count, clients) in invalid_counts.into_iter().zip([0..25, 25..50]) {
+            submit_invalid_shares(
+                &mut fixture,
+                100 + clients.start..100 + clients.start + invalid_count,
+            );
+            fixture.submit_clients(clients, &VALUES);
+            fixture.shards.run_until_idle();
+        }
+        for depth in 0..3 {
+            let secrets = read_pending_secrets(&mut fixture);
+            assert_eq!(
+                fixture.shards.read_rows().len(),
+                depth,
+                "{invalid_counts:?}"
+            );
+            apply_secrets(&mut fixture, &secrets);
+        }
+        assert_eq!(fixture.close_epoch().row_count, 3, "{invalid_counts:?}");
+    }
 }
