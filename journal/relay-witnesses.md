@@ -26,7 +26,7 @@ A relay has no address of the replicas unless it forwards evaluations. So each d
 | Each commit | It shows the time of each upload |
 | An encrypted list of the journals' lengths, at a fixed interval | It needs no local save. But its size must be fixed, the relay must keep the state of its start until a late witness answers, and erased journals need a list of their own. |
 | A version number | A restored relay soon counts past the lost number |
-| **A version number, with the random token of the process that wrote it** | Chosen. The report has the last 16 starts, so the witness compares by itself, in one round trip, and never overwrites a version that the disk lacks. |
+| **A version number, with the random token of the process that wrote it** | Chosen. The report has the last starts, so the witness compares by itself, in one round trip, and never overwrites a version that the disk lacks. |
 
 The lengths stay on the relay, in the version's file. The state file has them too, but it lists every file of a backlog and needs two fsyncs, so ten saves per second were out of the question.
 Two small files take turns instead. A disk that drops a journal's write but keeps the version fails the comparison with the list, and one that drops both fails that with the witnesses.
@@ -46,6 +46,8 @@ A start that needs the witnesses always would let an outage of the randomness se
 - A successor that died between its fsync and its version would have failed the uploads of 100 ms. The other successor now gets those too.
 - A journal was erased 3 s after its segment had reached another holder. If that holder lost power at once, and its last writes with it, no witness had a later version. The journal now stays until one has:
   `journal_stays_while_no_witness_covers_the_copy_of_its_segment`.
+- A disk kept only its last 16 starts. An independent, model-run test restarted restored relays 20 times while no witness answered. The witnesses' version was then older than every start, so they accepted the disks, and the epoch closed as complete with 0 of 10 reports.
+  Starts are now dropped only once the disk is verified: `restarts_without_a_witness_hide_no_rollback`. The same review found that a witness which once failed to read its file could later prefer a disk's older slot.
 - The new timing exposed two older bugs. An append that failed twice in a row failed its uploads, so it is now repeated twice. And a relay that restarted just before its neighbor died vouched for a log that it had not recovered, so 54 retries were stored a second time with the normal delay.
 
 ## Cost

@@ -4,7 +4,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub(crate) const FORMAT_VERSION: u8 = 1;
-const MAX_START_COUNT: usize = 16;
+/// The starts that a verified disk keeps, and the most that a report can hold.
+const KEPT_START_COUNT: usize = 16;
+const MAX_START_COUNT: usize = 192;
 
 /// Names one disk at a witness. Whoever knows it can make that witness report a conflict.
 pub type DiskKey = [u8; 16];
@@ -50,7 +52,7 @@ pub enum Verdict {
 impl History {
     /// Adds the start of a process that has found `loaded_version` on the disk.
     pub fn record_start(&mut self, loaded_version: u64, token: u64) {
-        // No witness knows a process that has saved no version, so a restart loop displaces nothing.
+        // No witness knows a process that has saved no version.
         (self.starts).retain(|start| start.first_version <= loaded_version);
         let first_version = match self.starts.is_empty() {
             true => 1,
@@ -60,7 +62,17 @@ impl History {
             first_version,
             token,
         });
-        (self.starts).drain(..self.starts.len().saturating_sub(MAX_START_COUNT));
+    }
+
+    /// Only for a disk that is verified, or has a new key. A witness cannot compare a version from before
+    /// the first start, so this would otherwise hide a rollback.
+    pub fn drop_old_starts(&mut self) {
+        (self.starts).drain(..self.starts.len().saturating_sub(KEPT_START_COUNT));
+    }
+
+    /// Returns whether a witness would refuse a report with it.
+    pub fn is_too_long(&self) -> bool {
+        self.starts.len() > MAX_START_COUNT
     }
 
     /// Returns the token of the process that has written `version`, or `None` if that is too old.
@@ -72,7 +84,7 @@ impl History {
 
 impl VersionReport {
     /// A witness refuses a longer body.
-    pub const MAX_SIZE_BYTES: usize = 512;
+    pub const MAX_SIZE_BYTES: usize = 4096;
 
     /// Returns the body of the request.
     pub fn encode(&self) -> Vec<u8> {

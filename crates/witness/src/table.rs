@@ -57,7 +57,11 @@ impl VersionTable {
         });
         let slots = Vec::from_iter(bytes.as_chunks().0.iter().map(Entry::decode));
         let entries = slots.iter().enumerate();
-        let indexes = entries.filter_map(|(index, entry)| Some((entry.as_ref()?.key, index)));
+        let mut entries =
+            Vec::from_iter(entries.filter_map(|(index, slot)| Some((index, (*slot)?))));
+        // A process that could not read the file has given a disk a second slot. The last one wins.
+        entries.sort_by_key(|(_, entry)| entry.version);
+        let indexes = entries.into_iter().map(|(index, entry)| (entry.key, index));
         Self {
             indexes: indexes.collect(),
             slots,

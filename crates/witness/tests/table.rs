@@ -64,10 +64,12 @@ fn restart_loop_hides_no_rollback() {
 
 #[test]
 fn witness_that_has_missed_many_starts_accepts_the_largest_report() {
-    let starts = (0..100).map(|index| (u64::MAX - 200 + index, u64::MAX - index));
+    let starts = (0..191).map(|index| (u64::MAX - 200 + index, u64::MAX - index));
     let starts = Vec::from_iter([(0, 100)].into_iter().chain(starts));
-    let report = create_report(1, &starts, u64::MAX);
+    let mut report = create_report(1, &starts, u64::MAX);
+    assert!(!report.history.is_too_long());
     assert!(report.encode().len() <= VersionReport::MAX_SIZE_BYTES);
+    report.history.drop_old_starts();
     assert_eq!(
         create_table().apply_report(&report, None, 0),
         Ok(FIRST_VERDICT)
@@ -115,6 +117,22 @@ fn damaged_or_earlier_file_gives_no_conflict_and_no_first_version() {
         let first_version = None;
         assert_eq!(verdict, Ok(Verdict::Accepted { first_version }));
     }
+}
+
+#[test]
+fn later_version_wins_after_a_start_that_could_not_read_the_file() {
+    let disk = MemoryDisk::new(0);
+    // The second table starts empty, and puts disk 1 into the first slot.
+    for (keys, version) in [(&[2, 1][..], 5), (&[1], 9)] {
+        let mut table = VersionTable::default();
+        for &key in keys {
+            _ = table.apply_report(&create_report(key, &[(0, 100)], version), None, 0);
+        }
+        table.save(&disk).unwrap();
+    }
+    let report = create_report(1, &[(0, 100), (8, 101)], 0);
+    let verdict = VersionTable::load(&disk).apply_report(&report, None, 0);
+    assert_eq!(verdict, Ok(Verdict::Conflict));
 }
 
 #[test]

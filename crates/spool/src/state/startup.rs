@@ -169,8 +169,10 @@ pub(super) fn load_context(
     if let Some(membership) = record.membership.as_ref().filter(|_| !has_lost_files) {
         context.peers.apply_membership(membership, now_ms);
     }
-    if has_lost_files {
+    // After that many starts without a verification, the witnesses can no longer give one.
+    if has_lost_files || context.record.witnesses.history.is_too_long() {
         context.replace_disk_id();
+        context.record.witnesses.history.drop_old_starts();
     }
 
     // A full disk must not stop the deliveries that free it. The damaged files stay until the new

@@ -270,12 +270,13 @@ pub(super) fn record_version_start(context: &mut Context, saved_record: &Record,
     }
 }
 
-/// Ends or starts a change of the set. Returns whether the record has changed.
+/// Ends or starts a change of the set. Returns whether the sets have changed.
 pub(super) fn update_sets(context: &mut Context) -> bool {
     // A witness that leaves the set is not asked again, so it must have nothing more to show.
     if !context.witnesses.is_verified {
         return false;
     }
+    context.record.witnesses.history.drop_old_starts();
     let (set, sets) = (
         select_witnesses(context),
         &mut context.record.witnesses.sets,

@@ -121,3 +121,37 @@ fn record_that_is_older_than_the_version_is_a_loss() {
     world.restart_relay(0);
     assert_ne!(world.get_report(0).disk_id, disk_id);
 }
+
+#[test]
+fn restarts_without_a_witness_hide_no_rollback() {
+    for (start_count, is_snapshot) in [(20, true), (20, false), (200, true)] {
+        let mut world = World::start_with(1, 2, create_settings());
+        let disk_id = world.get_report(0).disk_id;
+        let snapshot = world.relays[0].disk.create_deep_copy();
+        world.send_uploads(0, 0..1);
+        world.kill_relay(1);
+        set_witness_contact(&mut world, 0, false);
+        if is_snapshot {
+            world.relays[0].disk = snapshot;
+        }
+        for _ in 0..start_count {
+            world.restart_relay(0);
+            world.run_for(300);
+        }
+        set_witness_contact(&mut world, 0, true);
+        world.run_for(TAKEOVER_MS);
+        assert_eq!(world.get_report(0).disk_id != disk_id, is_snapshot);
+        assert!(world.get_status(0).is_verified);
+    }
+}
+
+#[test]
+fn any_number_of_verified_starts_keeps_the_disk_id() {
+    let mut world = World::start_with(1, 2, create_settings());
+    let disk_id = world.get_report(0).disk_id;
+    for _ in 0..200 {
+        world.restart_relay(0);
+        world.run_for(700);
+    }
+    assert_eq!(world.get_report(0).disk_id, disk_id);
+}
