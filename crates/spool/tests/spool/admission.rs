@@ -117,6 +117,19 @@ fn restart_in_an_outage_keeps_confirming_unless_the_disk_may_be_restored() {
     world.run_for(2000);
     assert_eq!(world.send_upload(0, 1), Ok(()));
     assert_eq!(world.get_report(0).disk_id, disk_id);
+    // A copy of the files confirms nothing and vouches for nothing while no witness answers.
+    (world.is_cluster_up, world.is_replica_up) = (false, false);
+    world.relays[0].disk.renew_inodes();
+    world.restart_relay(0);
+    world.run_for(TAKEOVER_MS);
+    assert_eq!(world.send_upload(0, 2), Err(Refusal::NoClusterState.into()));
+    assert!(!world.get_status(0).is_verified);
+    // Nor does it keep its ID if they have lost their versions, and a neighbor cannot restore it.
+    world.kill_relay(1);
+    world.witness_tables.clear();
+    (world.is_cluster_up, world.is_replica_up) = (true, true);
+    world.run_for(TAKEOVER_MS);
+    assert_ne!(world.get_report(0).disk_id, disk_id);
 }
 
 #[test]
@@ -234,6 +247,7 @@ fn uploads_beyond_the_queue_limit_are_refused_at_once() {
     // A write takes 8 MiB. The first one starts after the successor's answer.
     world.run_for(800 + 10);
     assert!((8 << 20..9 << 20).contains(&measure_spool_bytes(&world)));
+    assert!(!world.answers.contains_key(&8066));
     // The version that covers a write may wait for the previous one, and each takes 400 ms.
     world.run_for(800);
     assert!((0..8066).all(|number| world.answers[&number].is_ok()));
