@@ -1,7 +1,7 @@
 //! The metadata leader's side of a replay: it scans the log, assigns the objects to the nodes,
 //! commits the progress, and runs the barrier. A new leader continues from that progress.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use asterism_cluster_api::{Cause, CauseCode, EpochState, NodeId, Unavailable};
@@ -14,8 +14,9 @@ use super::plan::{ObjectRange, ReplayPlan};
 use super::{Assignment, RebuildCall, RebuildInputs};
 use crate::calls::Continuation;
 use crate::context::Context;
+use crate::history::CheckRequest;
 use crate::message::{Request, Response};
-use crate::metadata::{EpochRecord, Metadata, RebuildChange, ReplayId, ReplayProgress};
+use crate::metadata::{EpochRecord, Loss, Metadata, RebuildChange, ReplayId, ReplayProgress};
 use crate::store_calls::StoreContinuation;
 
 /// A node reads the objects of one assignment while it commits those of the other.
@@ -48,6 +49,8 @@ struct Run {
     /// The objects that the last node to try could not read, each with its error.
     unreadable_objects: BTreeMap<(StreamId, u64), String>,
     barrier: Option<Barrier>,
+    /// The shards that have shown every position that the log names.
+    checked_shards: BTreeSet<ShardId>,
     /// The answers to the barrier's current reads.
     shards: BTreeMap<ShardId, Option<ShardState>>,
     /// When the next request of the scan or the barrier is due. `None` while one is in progress.
@@ -145,7 +148,10 @@ impl Coordinator {
             return;
         };
         let (node, range) = match call {
-            RunCall::Barrier(shard) => return run.record_barrier_read(shard, response, now_ms),
+            RunCall::Barrier(shard) => {
+                run.record_check(context, shard, &response);
+                return run.record_barrier_read(shard, response, now_ms);
+            }
             RunCall::Assignment(node, range) => (node, range),
         };
         let mut attempts = run.attempts.iter();
@@ -235,6 +241,7 @@ impl Run {
             // The close has a barrier of its own.
             barrier: (record.may_lack_commits())
                 .then(|| Barrier::new(record.shards.len(), depths.max().unwrap_or(0))),
+            checked_shards: BTreeSet::new(),
             shards: BTreeMap::new(),
             next_request_ms: Some(now_ms),
             next_progress_ms: now_ms + PROGRESS_INTERVAL_MS,
@@ -326,11 +333,45 @@ impl Run {
             && self.take_due_request(context.now_ms())
         {
             for (shard, _) in self.get_record().iterate_shards() {
-                let request = Request::ReadShard(self.id.epoch, shard, ShardQuery::BarrierProgress);
+                let request = self.create_barrier_request(shard);
                 let call = RebuildCall::Run(run_id, RunCall::Barrier(shard));
                 context.call_with_retries(request, Continuation::Rebuild(call));
             }
         }
+    }
+
+    /// A report is counted in other shards than the one that commits it. So no shard may serve reads
+    /// before all have shown their positions.
+    fn create_barrier_request(&self, shard: ShardId) -> Request {
+        let epoch = self.id.epoch;
+        if self.checked_shards.contains(&shard) {
+            return Request::ReadShard(epoch, shard, ShardQuery::BarrierProgress);
+        }
+        let positions = (self.plan.iter()).flat_map(|plan| plan.positions.iterate_positions(shard));
+        Request::CheckHistory(CheckRequest {
+            epoch,
+            shard,
+            positions: Vec::from_iter(
+                positions.chain(self.get_record().iterate_logged_positions(shard)),
+            ),
+            source: None,
+        })
+    }
+
+    fn record_check(&mut self, context: &mut Context, shard: ShardId, response: &Response) {
+        let Response::History(result) = response else {
+            return;
+        };
+        if result.is_contained {
+            self.checked_shards.insert(shard);
+            return;
+        }
+        tracing::error!(epoch = %self.id.epoch, %shard, "a shard lacks a commit that the report log names");
+        context.report_loss(Loss {
+            epoch: self.id.epoch,
+            generation: self.id.generation,
+            is_inconsistent: false,
+        });
     }
 
     fn record_barrier_read(&mut self, shard: ShardId, response: Response, now_ms: u64) {

@@ -5,6 +5,7 @@ use asterism_protocol::Epoch;
 use asterism_shard::{ShardId, ShardQuery, ShardResponse};
 use rayon::prelude::*;
 
+use super::report_log::start_idle_cluster;
 use super::rollbacks::{
     RESTART_TIMEOUT_MS, create_outage_scenario, finish_with_unverified_disks, finish_without_loss,
     restore_old_copy, start_without_log, start_without_readers, wait_for_acknowledgement,
@@ -113,6 +114,47 @@ fn reads_wait_for_a_check_of_the_shards_however_long_the_store_is_down() {
     simulation.store.outage = None;
     let (count, is_marked) = wait_for_first_read(&mut simulation, RESTORED_NODE);
     assert!(count >= earlier_count && !is_marked, "count={count}");
+}
+
+/// One shard lacks the commit of a report, whose counts the others lack too.
+#[test]
+fn no_shard_serves_a_read_while_another_lacks_a_logged_commit() {
+    (0..4).into_par_iter().for_each(|step| {
+        let mut simulation = start_idle_cluster(60);
+        // The first object of a stream changes the metadata, which would show the rollback.
+        simulation.submit_report(WITNESS);
+        simulation.run_for(3000);
+        let copy_disk = |&id| (id, simulation.copy_disk(id, FileCopy));
+        let old_disks = Vec::from_iter(simulation.hosts.keys().map(copy_disk));
+        for _ in 0..2 {
+            simulation.submit_report(WITNESS);
+        }
+        for (id, disk) in old_disks {
+            simulation.replace_disk(id, disk, 100 + 50 * step * u64::from(id.0));
+        }
+        simulation.run_for(1000);
+        let process = simulation.hosts[&COLLECTOR].process.as_ref().unwrap().id;
+        let deadline_ms = simulation.now_ms + 2 * RESTART_TIMEOUT_MS;
+        while !is_rebuilt(&simulation) {
+            assert!(simulation.now_ms < deadline_ms, "the epoch is not rebuilt");
+            for shard in (0..3).map(ShardId) {
+                let query = ShardQuery::Counters;
+                simulation.read_shard(process, (EPOCH, shard), query, |simulation, result| {
+                    assert!(
+                        result.is_err() || is_rebuilt(simulation),
+                        "an old shard is read"
+                    );
+                });
+            }
+            simulation.run_for(20);
+        }
+    });
+}
+
+fn is_rebuilt(simulation: &Simulation) -> bool {
+    let processes = (simulation.hosts.values()).filter_map(|host| host.process.as_ref());
+    let mut records = processes.filter_map(|process| process.view.epochs.get(&EPOCH));
+    records.any(|record| record.generation > 0)
 }
 
 #[test]
