@@ -11,4 +11,4 @@ But the shard that commits a report is not the one that counts it, so the others
 
 **Test.** `no_shard_serves_a_read_while_another_lacks_a_logged_commit`.
 
-**Cost.** One more request to each shard per check or rebuild.
+**Cost.** One more request per check or rebuild to each shard of which the log has a position.

@@ -54,6 +54,9 @@ The first version marked the week of every upgrade on one machine, because `repo
 A node with an unlogged epoch now writes `stop-record` after its last message. A disk with that record has its whole last run, so it can lack only a later one. With `[report_log]`, that run's leader has written a snapshot, whose merge marks the epoch.
 Without any log nothing shows a later run, so the record does not count.
 
+An independent, model-run test then restored such copies together with an empty store, and got 60 of 100 reports, unmarked. `recover` now marks the epochs without a log when it accepts an empty store.
+Copies from before the cluster had a log remain, beside a new one: their disks and their store equal those of the restart that adds the log. Marking both would mark each upgrade on one machine, so that stays a known issue.
+
 ## Cost
 
 - After a restart of a majority, nothing is served while the store is down. Before, closed epochs were served after 3 s, and open ones after 8 minutes.

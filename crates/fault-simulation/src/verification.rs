@@ -199,12 +199,13 @@ impl Simulation {
     fn verify_health(&mut self) {
         let has_loss = self.summary.incomplete_epoch_count > 0;
         let may_have_forked = self.faults.may_have_forked;
-        let has_unverified_disks = self.faults.restarts.has_occurred();
+        let restarts = self.faults.restarts.clone();
         let is_expected = |cause: &Cause| {
             cause.severity == Severity::Info
                 || cause.has_code(CauseCode::RemovedNodeNotErased)
                 || cause.has_code(CauseCode::ZoneDependency)
-                || has_unverified_disks && cause.has_code(CauseCode::OldDiskVoted)
+                || cause.has_code(CauseCode::OldDiskVoted)
+                    && restarts.explains_incident(&cause.epochs)
                 || may_have_forked
                     && cause.has_code(CauseCode::OldDiskVoted)
                     && cause.epochs.is_empty()

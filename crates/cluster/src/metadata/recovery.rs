@@ -14,7 +14,7 @@ use super::incidents::plan_unerased_removal;
 use super::lost_history::HistoryChange;
 use super::metrics::MetricLookup;
 use super::placement::Planner;
-use super::{Change, Metadata, Observations, ResultId};
+use super::{Change, EpochRecord, Metadata, Observations, ResultId};
 use crate::ids::RaftGroupId;
 use crate::recovery::{Generation, NodeSurvey};
 
@@ -212,12 +212,12 @@ impl Metadata {
         metadata.apply_changes(changes).expect(INVARIANT)
     }
 
-    /// Marks the epochs that have started by `unix_ms`. Release 0.4.0-dev acknowledged reports while
-    /// the store was down, and its last snapshot does not show whether that has followed.
-    pub fn mark_unlogged_outage(&mut self, unix_ms: u64) {
+    /// Marks the selected epochs that have started by `unix_ms`, and are not closed.
+    pub fn mark_started_epochs(&mut self, unix_ms: u64, is_selected: fn(&EpochRecord) -> bool) {
         let last_epochs = self.settings.get_epochs_at(unix_ms);
         for (&epoch, record) in &mut self.epochs {
-            record.has_lost_reports |= record.state != EpochState::Closed && epoch <= last_epochs;
+            record.has_lost_reports |=
+                record.state != EpochState::Closed && epoch <= last_epochs && is_selected(record);
         }
     }
 

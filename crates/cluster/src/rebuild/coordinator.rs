@@ -344,16 +344,16 @@ impl Run {
     /// before all have shown their positions.
     fn create_barrier_request(&self, shard: ShardId) -> Request {
         let epoch = self.id.epoch;
-        if self.checked_shards.contains(&shard) {
+        let positions = (self.plan.iter()).flat_map(|plan| plan.positions.iterate_positions(shard));
+        let positions =
+            Vec::from_iter(positions.chain(self.get_record().iterate_logged_positions(shard)));
+        if positions.is_empty() || self.checked_shards.contains(&shard) {
             return Request::ReadShard(epoch, shard, ShardQuery::BarrierProgress);
         }
-        let positions = (self.plan.iter()).flat_map(|plan| plan.positions.iterate_positions(shard));
         Request::CheckHistory(CheckRequest {
             epoch,
             shard,
-            positions: Vec::from_iter(
-                positions.chain(self.get_record().iterate_logged_positions(shard)),
-            ),
+            positions,
             source: None,
         })
     }

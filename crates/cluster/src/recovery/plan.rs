@@ -555,13 +555,17 @@ impl Surveys {
             logged.map(|logged| logged.metadata.version),
             rng,
         );
-        // Only metadata from after the upgrade is known to have every gap of release 0.4.0-dev.
+        let clocks_ms = self.0.values().map(|node| node.unix_ms);
+        let unix_ms = clocks_ms.fold(base.time_ms, u64::max);
+        // Release 0.4.0-dev acknowledged reports while the store was down. Only metadata from after
+        // the upgrade is known to have each such gap.
         if logged.is_some() && !base.supports_v6() {
-            let clocks_ms = self.0.values().map(|node| node.unix_ms);
-            metadata.mark_unlogged_outage(clocks_ms.fold(base.time_ms, u64::max));
+            metadata.mark_started_epochs(unix_ms, |_| true);
         }
         if self.is_store_lost(base, scope)? {
             metadata.replace_store();
+            // Only the lost snapshots could show that the disks lack a later run.
+            metadata.mark_started_epochs(unix_ms, |record| !record.is_logged());
         }
         Ok(Promotion {
             generation,

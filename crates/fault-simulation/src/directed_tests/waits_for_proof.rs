@@ -294,6 +294,64 @@ fn orderly_restart_beside_a_log_marks_an_epoch_without_one_only_after_a_rollback
     });
 }
 
+/// Returns all nodes to copies of an orderly stop in an epoch without a log, and starts them beside
+/// an empty store. With `has_report_log`, the runs before and after the copies had a log.
+fn restore_stopped_nodes_without_the_store(has_report_log: bool) -> Simulation {
+    let mut simulation = start_without_log(create_outage_scenario(600));
+    simulation.run_for(5000);
+    simulation.scenario.has_report_log = has_report_log;
+    if has_report_log {
+        stop_nodes_in_order(&mut simulation);
+        simulation.run_for(RESTART_TIMEOUT_MS);
+    }
+    stop_nodes_in_order(&mut simulation);
+    let copy_disk = |&id| (id, simulation.copy_disk(id, FileCopy));
+    let old_disks = Vec::from_iter(simulation.hosts.keys().map(copy_disk));
+    wait_for_acknowledgement(&mut simulation, RESTART_TIMEOUT_MS);
+    for (id, disk) in old_disks {
+        simulation.replace_disk(id, disk, 100);
+    }
+    simulation.run_for(50);
+    simulation.scenario.has_report_log = true;
+    simulation.store.memory.objects.clear();
+    simulation.workload.revealed_keys.clear();
+    simulation
+}
+
+#[test]
+fn recovery_with_an_empty_store_trusts_no_orderly_stop() {
+    let mut simulation = restore_stopped_nodes_without_the_store(true);
+    simulation.run_for(20_000);
+    simulation.run_recovery(WITNESS, &[]);
+    assert!(wait_for_first_read(&mut simulation, WITNESS).1);
+}
+
+/// The disks and the store equal those of the restart that adds the log.
+#[test]
+#[should_panic(expected = "P1: acknowledged reports are lost without a mark")]
+fn known_issue_copies_of_an_orderly_stop_beside_a_new_log_are_not_marked() {
+    let mut simulation = restore_stopped_nodes_without_the_store(false);
+    let (_, is_marked) = wait_for_first_read(&mut simulation, WITNESS);
+    assert!(
+        is_marked,
+        "P1: acknowledged reports are lost without a mark"
+    );
+}
+
+#[test]
+fn joint_restart_with_a_first_log_that_never_answers_waits_until_its_section_is_removed() {
+    let mut simulation = start_without_log(create_outage_scenario(600));
+    simulation.run_for(5000);
+    simulation.store.outage = Some(StoreOutage::Refused);
+    simulation.scenario.has_report_log = true;
+    stop_nodes_in_order(&mut simulation);
+    simulation.run_for(45_000);
+    assert_node_waits(&mut simulation, WITNESS);
+    simulation.scenario.has_report_log = false;
+    simulation.restart_nodes();
+    wait_for_acknowledgement(&mut simulation, RESTART_TIMEOUT_MS);
+}
+
 #[test]
 fn restarts_of_one_node_at_a_time_mark_no_epoch_without_a_log() {
     let mut simulation = start_without_log(create_outage_scenario(60));

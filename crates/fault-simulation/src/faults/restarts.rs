@@ -8,7 +8,7 @@ use crate::simulation::Simulation;
 /// A node is ready before each of its replicas has been examined.
 const SETTLING_TIME_MS: u64 = 10_000;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct JointRestarts {
     /// True if the faults lose no report, so that only such a restart explains a mark.
     pub is_checked: bool,
@@ -19,8 +19,15 @@ pub(crate) struct JointRestarts {
 }
 
 impl JointRestarts {
-    pub fn has_occurred(&self) -> bool {
-        !self.epochs.is_empty()
+    /// Returns whether such a restart explains an incident that names `epochs`. It also names those
+    /// that have begun and ended while the nodes were down.
+    pub fn explains_incident(&self, epochs: &[Epoch]) -> bool {
+        let (first, last) = (self.epochs.iter().min(), self.epochs.iter().max());
+        !epochs.is_empty()
+            && first.is_some()
+            && epochs
+                .iter()
+                .all(|epoch| (first..=last).contains(&Some(epoch)))
     }
 }
 
