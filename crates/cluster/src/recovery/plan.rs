@@ -197,7 +197,8 @@ impl Surveys {
 
     /// Accepts an empty store before the shards are judged, because its gap changes that judgement.
     fn plan_store_step(&self, metadata: &Metadata, scope: &Scope) -> Result<Step, RecoveryError> {
-        if !self.is_store_lost(metadata, scope)? {
+        // An earlier round has judged the store, and some nodes may have yet to see its new snapshot.
+        if scope.has_promoted || scope.has_acted || !self.is_store_lost(metadata, scope)? {
             return self.plan_shard_step(metadata, scope);
         }
         // A node with a new disk reads the store only once it has the metadata.
