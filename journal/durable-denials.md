@@ -46,6 +46,7 @@ The seeded tests run clients beside crashes, power losses, pauses, lost answers 
 | A new successor or disk had no denials: 7 of 8 uploads twice | Independent, model-run test | The recovery includes the denials of the last 10 minutes |
 | A start with the clock in an earlier hour skipped the newest receipts: 8 of 8 twice | Independent, model-run test | Such files are loaded, and a step of over 6 hours ends the coverage |
 | A relay that had started while the cluster was down knew no relay to ask, and took its own denial for that of all but one, because its `peer_urls` had one entry | Random run of the simulation | It asks its neighbors, and needs a directive before it accepts denials |
+| A commit timed out in its wait for the witnesses, the next one was confirmed, and the writer forgot the first | Seeded test, 1 of 23 new seeds | It records such uploads at the timeout |
 | With 900 ms per write, serial writes refused uploads. I had expected only a longer wait. | Existing test | The flight window and the timeouts count each write separately, and the next commit is sent during the local write |
 | A relay on a slow link shed no load in 4 of 12 seeds | Existing test | It waited for the poll of one particular neighbor, which was stuck behind its own commits. Any two faster neighbors now suffice. |
 
@@ -55,6 +56,8 @@ The three counterexamples to the first fix, and four related cases, deliver no u
 
 Three relays with the default delay took 3,050 uploads, of which 375 were retried. Each relay was killed and restarted in turn, and one was then killed for good.
 Every envelope reached the collector once. The last arrived 480 s after its receipt, and the last of a retry after 476 s.
+
+The fuzz target `spool_file`, with the new messages, ran 3.9 million inputs in 5 minutes without a failure.
 
 A rolling upgrade under load lost none of 4,039 uploads from 0.4.0-dev, and none of 4,574 from 0.3.1. Retries are late during it, because those releases keep no fingerprints of copies: 18 of 77, and 200 of 270.
 
@@ -74,4 +77,6 @@ A lookup costs each relay one fsync, which its uploads share. A seized disk has 
 
 - With two relays missing, or reports that were encrypted again, [a retry stays late](withheld-receipts.md).
 - By reasoning, an earlier attempt can still pass a successor that is new or has lost its disk: in the round trip before its recovery, or if the attempt is over 10 minutes late. Its relay must have missed the lookup too.
+- `RETRY_SEEDS=1042..1043` makes one retry late in `every_retry_is_on_time_after_one_fault_at_a_time`, the first of 43 new seeds. Three attempts of the upload overlap, and a successor crashes during its commit.
+  A relay then reports a copy that is never delivered. Why it does is not diagnosed. A seed reproduces only with the code that ran it.
 - A fingerprint file has no checksum. Damage to it, and the loss of the other holder, can cause a wrong denial.

@@ -11,8 +11,10 @@ use super::journal::Commit;
 use super::links::Links;
 use super::successors::{Part, Successors};
 use crate::data::FileId;
+use crate::data::receipts::ReceiptKind;
 use crate::message::Operation;
 use crate::state::context::Context;
+use crate::state::shared_commits::record_fingerprints;
 use crate::{PreparedUpload, UploadFailure};
 
 /// If a successor needs this much longer than its link for its versions, the other one gets a copy too.
@@ -107,6 +109,16 @@ impl Confirmations {
         if result.is_ok() {
             context.shared_commits.confirm_prefix(prefix);
             context.failed_offers.confirm_prefix(prefix);
+        } else {
+            // The confirmation of a later commit ends the wait for this one, whose uploads have no receipt.
+            let fingerprints =
+                Vec::from_iter(parts[index].uploads.uploads.iter().map(|upload| upload.0));
+            record_fingerprints(
+                context,
+                ReceiptKind::Offered,
+                prefix.id.epoch,
+                &fingerprints,
+            );
         }
         Some((self.queue.pop_front()?.uploads, result))
     }
