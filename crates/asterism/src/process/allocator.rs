@@ -107,7 +107,7 @@ pub fn configure_allocator() {
     unsafe { mi_option_set_default(PURGE_DELAY_OPTION, PURGE_DELAY_MS) };
 }
 
-/// Returns each freed buffer to the kernel at once, instead of keeping up to 200 MiB for reuse. That
+/// Returns each freed buffer to the kernel at once, instead of keeping up to 500 MiB for reuse. That
 /// costs page faults, so only a node with a small memory budget calls it (`journal/rebuild-memory.md`).
 /// Call it before starting a thread that allocates buffers.
 pub fn limit_retained_memory() {

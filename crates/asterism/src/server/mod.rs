@@ -26,7 +26,7 @@ use crate::process::{
 const WORKER_THREAD_COUNT: usize = 2;
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(30);
 /// Below this budget, the free memory that the allocator keeps could exceed the budget itself.
-const SMALL_MEMORY_BUDGET_MIB: usize = 256;
+const SMALL_MEMORY_BUDGET_MIB: usize = 512;
 /// A node keeps no free memory above twice its budget, which is half of its RAM by `docs/sizing.md`.
 const RESIDENT_BYTES_PER_BUDGET_MIB: u64 = 2 << 20;
 
