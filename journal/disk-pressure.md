@@ -57,3 +57,9 @@ Three tests of the collector had flooded with 5,000 copies of one report, which 
 ## Cost
 
 Without any flood, the largest metrics stop at twice the reserve, where their epoch used to stop at 1.5 times. While space is scarce, each collector reads each shard four times a second instead of once.
+
+## A cost of the quarter
+
+An independent, model-run test found that a small metric is refused after about 1.5 MiB if another program has caused the pressure. The collector infers the remaining bytes from the flows' growth, as if that had taken all the space.
+With the quarter, that starts at 1.8 times the reserve instead of 1.5 times. The quarter stays, because without it a moving flood stops every metric. A fix needs the remaining space in bytes.
+The expected failure is `known_issue_small_flow_is_refused_after_another_program_has_taken_space`.

@@ -214,6 +214,20 @@ mod tests {
         assert_eq!(list_excess_metrics(&accounts, 25), [0, 2]);
     }
 
+    /// Another program has caused the pressure, of which the collector knows no size in bytes.
+    #[test]
+    #[should_panic(expected = "the small flow is refused")]
+    fn known_issue_small_flow_is_refused_after_another_program_has_taken_space() {
+        let accounts = DiskAccounts::default();
+        record_sizes(&accounts, &[100_000, 0]);
+        record_sizes(&accounts, &[100_000, 2]);
+        assert_eq!(
+            list_excess_metrics(&accounts, 25),
+            [0],
+            "the small flow is refused"
+        );
+    }
+
     #[test]
     fn own_charges_count_only_while_no_shard_answers() {
         let accounts = DiskAccounts::default();
