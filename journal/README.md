@@ -71,6 +71,9 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 - [Relay zones](relay-zones.md)
 - [Three fixes of the relays, and the cases that have none](relay-limits.md)
 - [The floor of a relay's cost](relay-floor.md)
+- [Retries on time while one relay is missing](durable-denials.md)
+- [Witnesses outside the relays](relay-witnesses.md)
+- [Withholding the receipt of an upload that will be late (not adopted)](withheld-receipts.md)
 
 ## Collector
 
@@ -90,6 +93,7 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 - [Shedding TLS connections](load-shedding.md)
 - [The nodes' cost behind relays](node-cost-behind-relays.md)
 - [The nodes' bytes and fixed costs behind relays](node-traffic.md)
+- [Floods that were not singled out](disk-pressure.md)
 
 ## Replication
 
@@ -128,6 +132,7 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 - [One layer for the errors of the report log's store](store-errors.md)
 - [A collector acknowledges only what the report log has](acknowledge-only-what-is-logged.md)
 - [A logged report needs its key, its metric and the right store](logged-keys-and-stores.md)
+- [Votes and reads without a timeout](votes-without-a-timeout.md)
 
 ## Counting and storage
 
@@ -184,6 +189,7 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 - [A property test for combinations of query features](figure-combinations.md)
 - [The simulation excuses no fault of the relays](relay-simulation-excuses.md)
 - [Open bugs as expected failures](known-issues-as-tests.md)
+- [What grows, and which fixed limits it can meet](growth-and-limits.md)
 
 ## Fixed bugs
 
@@ -193,18 +199,23 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 ### Clients and `submit`
 
 - [Swift's `flush` aborted the application for a negative timeout](arguments-that-uniffi-refuses.md)
+- [A C application that saved in the background never sent](c-calls-during-a-save.md)
 - [Steady calls stopped a client from ever sending](calls-during-every-save.md)
 - [`process_pending` returned before its session if the application called once a second](calls-during-the-first-pass.md)
+- [A client's clock that stood still moved calls and single values](client-clock-that-stands-still.md)
 - [A slow relay moved measurements to the previous epoch while no replica answered](disputed-epoch-without-a-replica.md)
 - [`007` in one file and `7` in another were two clients](leading-zeros-across-files.md)
 - [A forked child kept the directory of a killed application locked](lock-inherited-by-a-child.md)
 - [A measurement with long labels aborted the application at every start](long-labels.md)
 - [Equal maximums got different labels](notation-of-a-maximum.md)
+- [Two numbers that a client reported wrongly](numbers-of-the-clients.md)
 - [One directory counted as two clients in two languages](one-directory-two-clients.md)
+- [Pages of earlier releases changed the totals of a shared store](pages-of-earlier-releases.md)
 - [Python raised another exception than `ClientError`, with the value in it](python-invalid-text.md)
 - [A Python worker process lost its last calls](python-worker-exit.md)
 - [A refused call of a recorder went unreported, or ended a pass](refused-queued-calls.md)
 - [A client that followed a released one lost its calls for 10 s](reopening-a-released-client.md)
+- [Clients gave reports the long delay without need](reports-encrypted-again.md)
 - [A round of evaluations lost its progress and its backoff](rounds-of-evaluations.md)
 - [A failed save was never repeated without a pass, which undid an opt-out](save-without-a-pass.md)
 - [Single values that missed their epoch, or counted in the next](single-values-at-the-end-of-an-epoch.md)
@@ -293,6 +304,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [The drain timeout deleted confirmed reports](drain-timeout-keeps-waiting.md)
 - [An intact journal was read as damaged](end-marker-on-its-own-page.md)
 - [Relays with failing disks looked able to take uploads](failing-relay-disks.md)
+- [Relays marked complete epochs](false-marks-by-relays.md)
 - [A forced removal looked complete before the copies existed](forced-relay-removal-and-health.md)
 - [A relay's former disk counted as synchronized](former-relay-disk.md)
 - [Rollbacks that the commit notices missed](gaps-in-commit-notices.md)
@@ -331,6 +343,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [Retries after the removal of a relay](retries-after-a-removal.md)
 - [Retries while one relay is missing (open)](retries-beside-a-missing-relay.md)
 - [A rollback while the other holder is down](rollback-beside-a-stopped-neighbor.md)
+- [Both holders of an upload lost their last writes, and nothing was marked](rollback-of-both-holders.md)
 - [A restart of all collectors hid a relay's rollback](saved-relay-versions.md)
 - [A segment that passed its verification and could not be read](segment-verification.md)
 - [Uploads that wait longer than 10 minutes](simulator-repeats.md)
@@ -370,7 +383,9 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [No election completed with a slow fsync](election-with-a-slow-fsync.md)
 - [A node that was cut off denied an epoch that had started](epoch-unknown-to-a-stale-node.md)
 - [One file that could not be removed stopped all deletions](failed-unlink.md)
+- [A flood during a rebuild stopped the cluster](flood-during-a-rebuild.md)
 - [A node waited to catch up on shards that it had left](former-holder-stays-unready.md)
+- [Nodes kept using the former location of the report log](former-log-location.md)
 - [A full store does not free itself (open)](full-store.md)
 - [Three gaps in the scrub that `node check-stop` requests](gaps-in-the-requested-scrub.md)
 - [A shard that grew without its fifth node tolerated only one more failure](growth-without-a-node.md)
@@ -380,6 +395,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A connection reset restarted the wait after a boot](interrupted-witness-wait.md)
 - [A confirmed deletion left the epoch's key on the disks](key-in-freed-blocks.md)
 - [A full storage node without replicas kept a closed epoch's key](key-on-a-full-node-without-replicas.md)
+- [No node started with over 64 MiB of metadata](large-metadata.md)
 - [The loss of a shard's last entry and the sync marker stayed unmarked](last-entry-lost-with-the-marker.md)
 - [A write that had timed out stayed in the store after the deletion](late-write-outlived-deletion.md)
 - [A leader with a slow fsync made every read fail](leader-with-a-slow-fsync.md)
@@ -394,10 +410,12 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A node that received only small packets kept leading](mtu-black-hole.md)
 - [One node without the store stopped every close](node-without-store.md)
 - [Two defaults bypassed the quotas](open-defaults.md)
+- [A replica that paused at its largest never resumed](paused-at-its-largest.md)
 - [Idle connections to the peer listener took every descriptor](peer-handshakes.md)
 - [A bad sector was retried forever](persistent-read-errors.md)
 - [A rebuild never finished over a slow link](rebuild-over-a-slow-link.md)
 - [A rebuild needed space for two copies](rebuild-space.md)
+- [Another program took the reserve file](released-blocks.md)
 - [Repeated appends filled a slow link](repeated-appends.md)
 - [A report was accepted after the grace period](reports-after-the-grace-period.md)
 - [A hung deletion blocked the release of the reserve file](reserve-behind-a-deletion.md)
@@ -405,6 +423,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A power cut during a close made the majority wait for a dead node](restart-during-close-waited.md)
 - [A node deleted restored result files](restored-result-files.md)
 - [Results that exceeded the reserve file blocked the close](result-space.md)
+- [`status` was healthy while a new store lacked the closed epochs' results](results-missing-from-a-new-store.md)
 - [Invalid shares in one metric delayed another's value](retries-by-metric.md)
 - [The reveal of a very large group fills the disks](reveal-space.md)
 - [A rolling restart refused reports on a loaded machine](rolling-restart-refusals.md)
@@ -412,7 +431,9 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A short rollback stayed unmarked if its epoch closed before the witness returned](short-rollback-of-a-closed-epoch.md)
 - [Lowering the replication factor just after a failure stopped shards](shrinking-after-a-failure.md)
 - [Shrinking a group with two nodes down stopped the epochs](shrinking-groups.md)
+- [Four faults around the store stopped the cluster](slow-link-to-the-store.md)
 - [A node with a slow link kept its shards](slow-node-link.md)
+- [One repeated share delayed a large group for over 10 minutes](slow-retry-of-a-large-group.md)
 - [A snapshot's sender kept every file open](snapshot-descriptors.md)
 - [A spill took the space of a drain](spill-during-a-drain.md)
 - [A stale collector discarded confirmed reports](stale-collector.md)
@@ -422,6 +443,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [`node check-stop` approved the node that forwarded between two others](stop-beside-a-broken-link.md)
 - [`node check-stop` approved an erasure beside damage that the scrub had not reached](stop-check-after-recent-damage.md)
 - [`node check-stop` approved stops that lost a majority](stop-check.md)
+- [Closes waited although a node reached the store](store-through-a-peer.md)
 - [The submitter token could add reports after the grace period](submitter-token-on-relay-routes.md)
 - [A slow log write suspended replicas that the majority needed](timeout-of-a-slow-log-write.md)
 - [A node without free descriptors refuses valid tokens](tokens-without-descriptors.md)
@@ -443,10 +465,13 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A recovery during a close raised `result_diverged`](false-divergence-after-a-recovery.md)
 - [A fast clock during `recover` cost an epoch its grace period](fast-clock-during-a-recovery.md)
 - [A forced close destroyed results that the report log had](forced-close-of-logged-results.md)
+- [A fork and one lost disk stopped the cluster](fork-and-a-lost-disk.md)
+- [No documented step used the former recovery key](former-recovery-key.md)
 - [Restored result files published one metric's rows under another](late-mark-of-a-lost-close.md)
 - [A recovery replaced the final results of a closed epoch](lost-close.md)
 - [A lost majority of release 0.3.0 was neither fenced nor noticed](lost-majority-of-an-earlier-release.md)
 - [A new metric showed the rows of one that a recovery had lost](lost-metric-index.md)
+- [The store lost its newest objects, and nothing noticed](lost-newest-objects.md)
 - [Three commands waited for each other](lost-node-with-a-lost-result.md)
 - [A deletion was confirmed without a relay whose removal had been reversed](lost-readmission-of-a-leaving-relay.md)
 - [An old copy lost a metric, and no relayed report counted](metric-lost-by-an-old-copy.md)
@@ -461,6 +486,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A restore of all nodes loses reports without a mark](restore-of-all-nodes.md)
 - [A retired metric was active again after a recovery](retirement-lost-in-a-recovery.md)
 - [A lost majority returned and acknowledged reports](returning-majority.md)
+- [A rebuild sealed published rows again](secret-before-its-row.md)
 - [An old copy gave a lost epoch no record after its grace period](skipped-epoch-of-an-old-copy.md)
 - [An epoch that a recovery stopped passed as closed](stopped-epoch.md)
 - [A throttled store stalled the rebuild at 0%](throttled-store-stalled-rebuild.md)
@@ -468,11 +494,13 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A recovery left epochs with lost reports unmarked](unmarked-recovery.md)
 - [One unreadable object blocked the close, or a rebuild, for good](unreadable-object.md)
 - [A transient read error turned a restored result file into a divergence](unreadable-restored-result.md)
+- [An upgrade during an outage of the store lost reports without a mark](upgrade-during-an-outage.md)
 - [`recover --lost-node` removed the survivors' URLs](urls-of-the-survivors.md)
 
 ### Queries and archives
 
 - [Distinct values looked equal in a table](ambiguous-table-cells.md)
+- [The archive took a proxy's 404 for a missing file](archive-behind-a-proxy.md)
 - [A cluster adopted or overwrote another cluster's archive](archive-of-another-cluster.md)
 - [A transfer of over 30 s never reached the archive](archive-over-a-slow-link.md)
 - [A slow repair of the archive never finished](archive-repair-beyond-a-request.md)
@@ -515,7 +543,10 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [The search missed equivalent spellings](search-folding.md)
 - [An epoch that an old copy closes again blocks the archive](second-close-blocks-the-archive.md)
 - [Result series did not show the mark](series-without-a-mark.md)
+- [Eight stalled downloads blocked all exports of a node](stalled-downloads.md)
+- [Printed steps and a missing mount destroyed the only copy of expired results](steps-that-erased-an-archive.md)
 - [An exported breakdown did not say that it was a lower bound](summed-exports.md)
+- [A joined trend showed "<50" for 80 clients](threshold-of-an-earlier-version.md)
 - [Valid users were refused, and a limited token learned names](token-files-and-sign-on.md)
 - [Reads of a metric's totals stopped the counting](totals-without-a-scan.md)
 - [A trend mixed the states of an epoch, and refused a published prefix](trend-across-responses.md)
@@ -526,10 +557,12 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [A server that failed to start sometimes aborted](abort-at-exit.md)
 - [The checker rejected a configuration with a retired metric](checker-retired-metrics.md)
 - [`up` stopped the cluster after its terminal had closed](closed-terminal.md)
+- [Two commands could not be repeated after an outage of the store](commands-of-unknown-outcome.md)
 - [Tests took an epoch's number for its index in the status](epoch-index-in-tests.md)
 - [The verdict was healthy with expired certificates](expired-certificates.md)
 - [The verdict was healthy after the nodes' certificates had expired](expired-node-certificate.md)
 - [Imports accepted files with which no client could report](import-checks.md)
+- [An interrupted command could not be repeated](interrupted-commands.md)
 - [Servers that missed a rotation](missed-rotations.md)
 - [Short epochs kept 1,441 epochs open](open-epoch-limit.md)
 - [Documented steps left no collector, no seed or no usable service](operator-steps-that-broke-a-cluster.md)
@@ -538,6 +571,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [`status` advised giving up a slow disk that the majority needed](remedies-for-a-slow-disk.md)
 - [Removing the last collector made `node add` fail](removal-of-the-last-collector.md)
 - [`relay remove` could leave one relay](removal-of-the-last-relays.md)
+- [`node remove` left no collector, or fewer nodes than the replication factor](removals-that-left-too-few-nodes.md)
 - [`certificates renew` issued from an expired CA](renewal-from-an-expired-authority.md)
 - [`relay remove` refused a relay whose removal a recovery had undone](repeated-relay-removal.md)
 - [`report-log set` reset the region, and refused the cluster's own log](report-log-set-defaults.md)
@@ -546,6 +580,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [`report-log set` silently replaced a recovery key that was kept offline](silently-replaced-recovery-key.md)
 - [Many wide metrics made the configuration too large for clients](size-of-the-definitions.md)
 - [Standby keys that were used out of order stopped clients](standby-key-order.md)
+- [A rotation of the CA cut off clients and relays, while the cluster was healthy](steps-during-a-rotation-of-the-ca.md)
 - [`node add` could not be repeated](unknown-outcome-of-node-add.md)
 - [One zone could stop the cluster after an accepted change](zone-check.md)
 - [Small fixes of the listeners and commands](listener-and-command-fixes.md)
