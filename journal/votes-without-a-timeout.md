@@ -61,6 +61,7 @@ Copies from before the cluster had a log remain, beside a new one: their disks a
 
 - After a restart of a majority, nothing is served while the store is down. Before, closed epochs were served after 3 s, and open ones after 8 minutes.
 - Without a log, such a restart marks the open epochs, even if the disks are intact. No proof exists: the disks equal copies from the moment of the stop. That concerns crashes in the epoch of an upgrade from 0.3.1, and each such restart of a cluster that never gets a log.
+- The latest clock selects the epochs that a copy may have missed, so one that is ahead marks later epochs. That failed 4 of 60 seeds with `--without-log`, once the check compared the incident's epochs. Limiting the marks to the randomness service's time would hide a loss when that service is behind, so it stays a known issue.
 - Without a log, a majority that restarts beside a dead node waits for the operator.
 - The first start on the files of release 0.3 is exempt, unless they were copied. Otherwise each upgrade of a single node would mark its week. A disk snapshot from before the upgrade can therefore still hide a loss, if the cluster never had a log.
 

@@ -33,6 +33,22 @@ fn known_issue_power_loss_of_all_nodes_marks_an_epoch_without_a_log() {
     );
 }
 
+/// The latest clock selects the epochs that an old copy may lack.
+#[test]
+#[should_panic(expected = "an epoch that starts after the restart is marked")]
+fn known_issue_clock_ahead_in_a_joint_restart_marks_later_epochs_without_a_log() {
+    let mut simulation = start_without_log(create_outage_scenario(30));
+    simulation.run_for(5000);
+    simulation.get_host_mut(RESTORED_NODE).clock_offset_ms = 10 * MINUTE_MS as i64;
+    simulation.restart_nodes();
+    simulation.set_clock_offsets(0);
+    simulation.run_for(MINUTE_MS);
+    assert!(
+        !simulation.is_incomplete(Epoch::new(2)),
+        "an epoch that starts after the restart is marked"
+    );
+}
+
 /// The log equals that of a crash before the commit of its last object.
 #[test]
 #[should_panic(expected = "node 1 discarded intact data")]
