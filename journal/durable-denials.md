@@ -47,6 +47,7 @@ The seeded tests run clients beside crashes, power losses, pauses, lost answers 
 | A start with the clock in an earlier hour skipped the newest receipts: 8 of 8 twice | Independent, model-run test | Such files are loaded, and a step of over 6 hours ends the coverage |
 | A relay that had started while the cluster was down knew no relay to ask, and took its own denial for that of all but one, because its `peer_urls` had one entry | Random run of the simulation | It asks its neighbors, and needs a directive before it accepts denials |
 | A commit timed out in its wait for the witnesses, the next one was confirmed, and the writer forgot the first | Seeded test, 1 of 23 new seeds | It records such uploads at the timeout |
+| A restarted relay took a commit for one that had never arrived, although one of its two segments of that journal had it | Seeded test, 1 of 861 new seeds | It checks the inputs of every segment |
 | With 900 ms per write, serial writes refused uploads. I had expected only a longer wait. | Existing test | The flight window and the timeouts count each write separately, and the next commit is sent during the local write |
 | A relay on a slow link shed no load in 4 of 12 seeds | Existing test | It waited for the poll of one particular neighbor, which was stuck behind its own commits. Any two faster neighbors now suffice. |
 

@@ -331,6 +331,9 @@ impl Files {
             .is_some_and(|file| file.envelope_count >= envelope_count || !file.is_fully_counted)
             || tombstone.is_some_and(|tombstone| tombstone.released_count >= envelope_count)
             || self.is_replaced(id)
+            // Of two segments with parts of one journal, the first that is released ends its replacement.
+            || (self.entries.values().flat_map(|file| &file.inputs))
+                .any(|input| input.id == id && input.indexes.end >= envelope_count)
     }
 
     pub fn insert_file(&mut self, id: FileId, mut file: File) {

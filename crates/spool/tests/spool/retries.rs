@@ -242,7 +242,8 @@ fn list_seeds() -> Range<u64> {
 #[test]
 fn no_upload_has_the_normal_delay_twice_after_overlapping_faults() {
     // In seed 1022, a commit times out in its wait for the witnesses, and the next one is confirmed.
-    for seed in list_seeds().chain([1022]) {
+    // In seed 4140, two segments have parts of a journal whose commits a restarted relay recovers.
+    for seed in list_seeds().chain([1022, 4140]) {
         let mut clients = Clients::start(seed, [2, 3, 3, 5][seed as usize % 4]);
         clients.world.network.jitter_ms = [0, 30, 400][seed as usize % 3];
         clients.world.network.fault_probability = 0.01;
