@@ -46,3 +46,5 @@ With these checks, 380 fresh seeds of `--relays` passed, and 357 of 360 of `--re
 |---|---|
 | 96000137 | [Receipts of a deleted epoch](receipts-of-a-deleted-epoch.md), which is fixed |
 | 96000105, 96000295 | The relays of one zone had lost their disks and were down, when the only relay of another zone was removed before its replacement had joined. The ring of two zones paired the lost relays, and the cluster then marked their two losses. It cannot know that they lost their disks before it paired them. `known_issue_removal_during_the_loss_of_a_zone_marks_the_epoch` shows it. A fix could keep a leaving relay in the ring until a joining one is in it. |
+
+After the fix of the first, 260 further seeds passed: 100 of each kind, and 60 with `--relays --store-outages`.

@@ -71,6 +71,7 @@ A receipt also needs a round trip to a majority of witnesses, which matters with
 | Two neighbors restart, and most of their replicas have gone down since, or in the 30 s before | The close went on | The close waits for a replica |
 
 Rolling upgrades from 4e64663c and from 0.3.1, with TLS and 1,000 reports/s, each counted all 30,000 reports.
+The fuzz target `spool_file`, which now reads versions and reports too, ran 3.2 million inputs in 3 minutes without a failure.
 
 ## What remains
 
