@@ -80,14 +80,24 @@ fn promises_hold_although_most_or_all_disks_are_lost_or_old() {
     assert!(summaries.iter().all(|summary| summary.row_count > 0));
 }
 
-#[test]
-#[ignore = "seed 3 meets known_issue_clock_ahead_in_a_joint_restart_marks_later_epochs_without_a_log"]
-fn promises_hold_without_a_report_log() {
-    let summaries = run_seeds(4, |seed| Scenario {
+fn create_scenario_without_a_log(seed: u64) -> Scenario {
+    Scenario {
         has_report_log: false,
         ..Scenario::from_seed(seed)
-    });
+    }
+}
+
+#[test]
+fn promises_hold_without_a_report_log() {
+    let summaries = run_seeds(3, create_scenario_without_a_log);
     assert!(summaries.iter().all(|summary| summary.row_count > 0));
+}
+
+/// The seed that found `known_issue_clock_ahead_in_a_joint_restart_marks_later_epochs_without_a_log`.
+#[test]
+#[should_panic(expected = "expected that no cause remains")]
+fn known_issue_seed_3_without_a_report_log_marks_later_epochs() {
+    run_scenario(&create_scenario_without_a_log(3));
 }
 
 #[test]
