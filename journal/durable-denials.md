@@ -51,6 +51,8 @@ The seeded tests run clients beside crashes, power losses, pauses, lost answers 
 | With 900 ms per write, serial writes refused uploads. I had expected only a longer wait. | Existing test | The flight window and the timeouts count each write separately, and the next commit is sent during the local write |
 | A relay on a slow link shed no load in 4 of 12 seeds | Existing test | It waited for the poll of one particular neighbor, which was stuck behind its own commits. Any two faster neighbors now suffice. |
 
+After the last fix, 390 new seeds of the invariant pass. The two defects before it took 23 and 861 seeds to show, so more may remain.
+
 The three counterexamples to the first fix, and four related cases, deliver no upload twice on real processes (one run each).
 
 ## Results
