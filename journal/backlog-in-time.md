@@ -34,6 +34,7 @@ These are single runs of three nodes on tmpfs, on four cores of a shared machine
 | Their rebuild, without live reports | Readable within 166 s. The export had 6.4 million rows with the expected counts. |
 | A rebuild of 2.8 million rows, beside live reports for 200,000 more, development build | Readable within 76 s, and exact. A live batch waited up to 11 s. |
 | A rebuild of 6.1 million rows beside live reports, development build | **Not finished.** The volume became short, so live reports were refused. The replay then stayed near 50% for 200 s with nearly idle nodes, and we stopped it. |
-| `catalog` through relays, 200,000 reports offered at 60,000/s, all servers on one core | **Not finished** in 400 s, with or without this change. Refused sessions back off for 150 s, and the last 50 reports were still unacknowledged. |
+| `catalog` through relays, 200,000 reports offered at 60,000/s, all servers on one core | **Not finished** in 400 s, with or without this change. Refused sessions back off for 150 s, and the last few had not returned. |
+| The same with 60,000 reports offered at 30,000/s | Exact. The randomness replicas were the overloaded part, and the sessions that they refused took up to 156 s. |
 
 The unfinished rebuild had a `disk_reserve_mib` of 64. A short disk limits an epoch's backlog to a part of the reserve, and each node's was 2.5 MiB, so that limit probably paced the replay.
