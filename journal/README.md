@@ -133,6 +133,7 @@ choice. An entry's figures date from its decision; [performance](../docs/perform
 - [A collector acknowledges only what the report log has](acknowledge-only-what-is-logged.md)
 - [A logged report needs its key, its metric and the right store](logged-keys-and-stores.md)
 - [Votes and reads without a timeout](votes-without-a-timeout.md)
+- [The floor of the throttle stays at 16 MiB/s](slow-follower-tradeoff.md)
 
 ## Counting and storage
 
@@ -321,6 +322,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [One outdated collector hid a relay's rollback](outdated-relay-versions.md)
 - [A relay that had left kept receipts after their deletion was confirmed](receipts-after-a-handover.md)
 - [Expired receipts returned after their epoch's deletion](receipts-after-a-power-loss.md)
+- [A restarted relay saved receipts of a deleted epoch](receipts-of-a-deleted-epoch.md)
 - [A relay on a slow link kept its files](relay-behind-its-schedule.md)
 - [Bursts after a relay's restart or takeover](relay-bursts-after-a-takeover.md)
 - [A relay's lost copies were not restored over a slow link](relay-copies-over-a-slow-link.md)
@@ -365,6 +367,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 
 ### Nodes and collectors
 
+- [Reads waited behind a backlog that was bounded only in bytes](backlog-in-time.md)
 - [A relays' backlog overshot the disk reserve](backlog-on-small-disks.md)
 - [A reveal loaded its whole group into memory](bounded-reveal-output.md)
 - [A lagging node stalled without space for the log that it missed](catch-up-without-space-for-the-log.md)
@@ -405,6 +408,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [An unverified copy marked an epoch that had not started](mark-before-the-start.md)
 - [A clock that is ahead marks future epochs](marks-by-a-clock-ahead.md)
 - [TLS handshakes and HTTP/2 frames took memory outside the listener's limit](memory-before-a-request.md)
+- [A node's memory grew with its shards and open epochs](memory-per-replica.md)
 - [A disk without a recorded origin voted at once after a restore](missing-origin.md)
 - [A directory that moved during a rebuild marked a complete epoch](move-during-a-rebuild.md)
 - [A node that received only small packets kept leading](mtu-black-hole.md)
@@ -477,6 +481,7 @@ One entry per bug: how it was found, its cause, the fix, the test and the cost. 
 - [An old copy lost a metric, and no relayed report counted](metric-lost-by-an-old-copy.md)
 - [`status` was healthy with one copy of everything](one-copy-after-recovery.md)
 - [A 404 from the store's proxy dropped logged reports for good](proxy-404-dropped-reports.md)
+- [A shard served a lower count between the check and the rebuild](read-between-check-and-rebuild.md)
 - [`recover` found no node once the first storage nodes were replaced](recovery-after-replacements.md)
 - [`recover` timed out without a reason while a copied disk waited](recovery-behind-a-witness-wait.md)
 - [A recovery during an upgrade used the rules of the earlier release](recovery-during-an-upgrade.md)
