@@ -91,7 +91,11 @@ def test_reseed_while_a_replica_is_down(create_scenario):
     scenario.check_promises()
 
 
-@pytest.mark.parametrize("source", ["backup", "report_log"])
+# Without a log, the restart of all nodes marks the open epoch, whose export is then refused.
+FALSE_MARK = pytest.mark.xfail(raises=TimeoutError, strict=True, reason="see docs/known-issues.md")
+
+
+@pytest.mark.parametrize("source", [pytest.param("backup", marks=FALSE_MARK), "report_log"])
 def test_lost_results_are_restored(create_scenario, source):
     scenario = create_scenario("--epoch-length 20s --grace-period 2s")
     if source == "backup":

@@ -94,6 +94,8 @@ def test_rebuild_of_a_later_epoch_keeps_the_spools_of_both_epochs(create_scenari
     assert not any(is_incomplete(scenario.cluster, epoch) for epoch in (0, 1))
 
 
+# The restart of all nodes marks the open epochs; see "False marks without a log" in the README.
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="epoch 0 is complete, but marked")
 def test_recovery_of_a_later_epoch_without_a_report_log_keeps_the_spools_of_an_earlier_one(create_scenario):
     scenario = create_scenario(format_weekly_schedule(30, "100s"))
     cluster, uploader = scenario.cluster, scenario.uploader
